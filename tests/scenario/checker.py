@@ -16,7 +16,13 @@ from tests.scenario.feature_checks import (
     is_beyond_keep_versions,
     list_retention_codes,
 )
-from tests.scenario.model_checks import check_catalog, check_deployment, check_retirement, check_withdrawals
+from tests.scenario.model_checks import (
+    check_catalog,
+    check_deployment,
+    check_merge_accuracy,
+    check_retirement,
+    check_withdrawals,
+)
 from tests.scenario.queries import (
     find_source_manifest,
     list_created_updates,
@@ -338,6 +344,7 @@ _CHECKS = {
     "catalog": check_catalog,
     "retirement": check_retirement,
     "deployment": check_deployment,
+    "merge_accuracy": check_merge_accuracy,
     "withdrawals": check_withdrawals,
     "resumption": _check_resumption,
     "evidence": _check_evidence,

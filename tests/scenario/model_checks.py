@@ -2,13 +2,14 @@
 
 from statistics import fmean
 
-from tests.history.checker import list_manifests
-from tests.scenario.queries import find_source_manifest, list_merges
+from tests.history.checker import list_inputs, list_manifests
+from tests.scenario.queries import find_source_manifest, list_created_updates, list_merges
 
 _MIN_DEPLOYED_ACCURACY = 0.5
 _MIN_FIRST_MERGE_ACCURACY = 0.2  # Three times that of the initial model, which is random.
 _MIN_SECOND_MERGE_ACCURACY_GAIN = 0.1
 _MAX_APPROVED_ACCURACY_LOSS = 0.2
+_MAX_MERGE_ACCURACY_LOSS = 0.2
 
 
 def _list_scores(history, operation="evaluate_version"):
@@ -125,6 +126,20 @@ def check_deployment(history):
             loss = _compute_accuracy(scores[approved], class_names) - _compute_accuracy(loaded, class_names)
             if loss > _MAX_APPROVED_ACCURACY_LOSS:
                 yield f"load_version loaded version {number}, which is {loss:.2f} below version {approved}"
+
+
+def check_merge_accuracy(history):
+    """A merge of inputs without accidents is not far below both their weighted mean and its base."""
+    scores, mean_scores = _list_scores(history), _list_scores(history, "evaluate_input_mean")
+    class_names, updates = _list_permanent_classes(history), list_created_updates(history)
+    for number, manifest in list_merges(history).items():
+        if not any(updates[digest]["accident"] for _, digest in list_inputs(manifest)):
+            accuracy, *references = (
+                _compute_accuracy(item, class_names)
+                for item in (scores[number], mean_scores[number], scores[manifest["base_version"]])
+            )
+            if accuracy < min(references) - _MAX_MERGE_ACCURACY_LOSS:
+                yield f"Version {number} has the accuracy {accuracy:.2f}; expected {min(references):.2f}"
 
 
 def check_withdrawals(history):

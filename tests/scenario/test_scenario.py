@@ -77,10 +77,16 @@ def rename_all_events(operation, new_operation):
     return falsify
 
 
+def invert_last_accuracies(history):
+    scores = history.list_answers("evaluate_version")[-1].result
+    scores["accuracies"] = {name: 1 - accuracy for name, accuracy in scores["accuracies"].items()}
+
+
 FEATURE_FALSIFICATIONS = [
     ("quantization", rename_all_events("fetch_model_change", "discard_model_change")),
     ("quantization", rename_all_events("fetch_model_change", "unknown")),
     ("reference_inputs", rename_all_events("write_reference_inputs", "unknown")),
+    ("merge_accuracy", invert_last_accuracies),
     ("retention", fail_last_call("download_model", "version_removed")),
     ("replays", fail_last_call("replay_on_cluster", "inputs_pruned")),
 ]
