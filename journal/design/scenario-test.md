@@ -13,6 +13,9 @@ nodes, or one feature with another.
 | Control | The operator's thread runs a round's phases, and supplies whatever the status says is missing. | Free-running members reach more interleavings, but a seed would not repeat a failure. Of six failing seeds that were run again, four failed in the same way. |
 | Reference | `merge_round` after the month, on the members' own copies and its own earlier results. | The cluster's replay agrees with its own mistakes: the planted bug that ignores sample counts passes it. |
 | A restore | The answers between the backup and the restore are marked as lost, and the rest must be a valid history. | Teaching every check about recurring round numbers. |
+| 8-bit changes | 70% of the seeds have 128 units per layer, and train them at a fifth of the learning rate. A check fails a run in which most inputs are exact. | The earlier 32 units are below the size at which a matrix is quantised. |
+| Retention | The operator downloads each version after its round, and the checker derives from the policy which later errors are permitted. | Reading everything at the end finds the old files removed. |
+| A restore from the archive | The open round is cancelled first if it has uploads. | `start_round` sends such an update again and waits for its version, which this runner would never supply. |
 
 Most of the cost is not training. On a loaded machine, three idle nodes with etcd and the partition relay took 0.39
 cores, and a node's start 3 to 4 core-seconds.
