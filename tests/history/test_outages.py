@@ -1,11 +1,13 @@
-"""Each outage begins between two chunks of an update with 8-bit changes, when no request is in progress."""
+"""Outages during the transfer of an update with 8-bit changes: between two chunks, and between two parts."""
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from functools import partial
 
 import pytest
 
 from fedmerge import Client, Update, create_mlp_spec, merge_updates
+from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.tensor_file import write_model_file
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from tests.history.faults import FAULTS
@@ -62,14 +64,34 @@ def upload_through_link_outage(federation, member, update):
         return upload.result(), indices
 
 
+def start_round(cluster, directory):
+    """Return the federation, its members' updates, and the digest of their merge."""
+    write_model_file(base_path := directory / "initial", create_random_update(SPEC).tensors)
+    federation = start_federation(cluster, directory, 3, spec=SPEC, initial_model=base_path)
+    updates = [create_update(seed, base_path) for seed in (1, 2, 3)]
+    assert updates[0].quantized_names
+    return federation, updates, merge_updates(SPEC, updates, base_model=base_path).model_digest
+
+
+def transfer_through_fault(injector, fault, transfer):
+    """The fault begins after a third of the bytes, and lasts until ``transfer`` returns."""
+    with ExitStack() as stack:
+        pending_faults = [fault]
+
+        def inject_fault(byte_count, total_byte_count):
+            if 3 * byte_count > total_byte_count and pending_faults:
+                stack.enter_context(FAULTS[pending_faults.pop()](injector))
+
+        result = transfer(on_progress=inject_fault)
+    assert not pending_faults
+    injector.wait_for_recovery()
+    return result
+
+
 @pytest.mark.timeout(1200)
 def test_upload_continues_after_an_outage_between_two_chunks(injector, tmp_path, monkeypatch):
     monkeypatch.setattr("fedmerge.client.upload._MAX_STREAM_COUNT", 1)
-    write_model_file(base_path := tmp_path / "initial", create_random_update(SPEC).tensors)
-    federation = start_federation(injector.cluster, tmp_path, 3, spec=SPEC, initial_model=base_path)
-    updates = [create_update(seed, base_path) for seed in (1, 2, 3)]
-    assert updates[0].quantized_names
-
+    federation, updates, model_digest = start_round(injector.cluster, tmp_path)
     receipt, indices = upload_through_link_outage(federation, "member-00", updates[0])
     assert sorted(indices) == [0, 1, 2]
     clients = list(federation.clients.values())[1:]
@@ -82,4 +104,16 @@ def test_upload_continues_after_an_outage_between_two_chunks(injector, tmp_path,
 
     version = federation.clients["member-00"].wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
     assert [item.digest for item in version.manifest.inputs] == [update.digest for update in updates]
-    assert version.model_digest == merge_updates(SPEC, updates, base_model=base_path).model_digest
+    assert version.model_digest == model_digest
+
+
+@pytest.mark.timeout(1200)
+def test_transfers_in_parts_continue_after_a_node_fault(injector, tmp_path, monkeypatch):
+    monkeypatch.setattr("fedmerge.client.transfer._MIN_SPLIT_ROUND_TRIP_SECONDS", 1e-9)
+    federation, updates, model_digest = start_round(injector.cluster, tmp_path)
+    faults = "kill_storage_node", "pause_coordinator", "power_loss_all"
+    for client, update, fault in zip(federation.clients.values(), updates, faults, strict=True):
+        receipt = transfer_through_fault(injector, fault, partial(client.upload, update))
+    version = client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
+    path = transfer_through_fault(injector, "pause_coordinator", partial(client.download_model, version))
+    assert compute_file_digest(path) == model_digest
