@@ -201,3 +201,17 @@ def test_members_that_shrink_their_features_do_not_train_against_ever_longer_row
     growth = result.tensors["weight"].std() / federation.base["weight"].std()
     assert growth == pytest.approx(2 if scales_logits else 1, rel=0.15)
     assert growth * result.mean_step.get(LOGIT_SCALE_KEY, 1) < 1.05
+
+
+@pytest.mark.parametrize(
+    ("feature_scale", "change", "expected_norm"), [(0.1, 0.1, 2.0), (0.1, 10.0, 0.6), (0.001, 0.1, 0.5)]
+)
+def test_members_train_against_longer_rows_only_if_their_features_move_slowly_and_are_not_tiny(
+    feature_scale, change, expected_norm
+):
+    federation = GaussianFederation(scales_logits=False)
+    federation.backbone *= feature_scale
+    federation.base = {name: np.float32(0.1) * array for name, array in federation.base.items()}
+    federation.run_round(change=change)
+    rows = federation.base["weight"]
+    assert np.sqrt(rows.var(axis=0).sum()) == pytest.approx(expected_norm, rel=0.2)

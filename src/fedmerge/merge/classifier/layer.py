@@ -185,7 +185,7 @@ def fit_first_classifier(
     calibration = partial(measure_calibration(inputs, pairs, weight, shared, parameters), is_measured=True)
     discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
     features = sample_features(classes, parameters)
-    scale = compute_training_scale(discriminant[0], features, features, True, parameters)
+    scale = compute_training_scale(discriminant[0], features, features, inputs, parameters)
     apply_training_scale(inputs.plan, discriminant, scale, weight, shared, parameters)
     _, bias_scale = read_bias_scales(inputs)
     return _create_tensors(inputs, classes, discriminant, averaged_weight, bias_scale, parameters), classes
@@ -288,9 +288,7 @@ def merge_classifier(
     read_mean = partial(_read_mean_head, inputs, layer, rows)
     lower_missing_biases(discriminant, read_mean, classes, is_encoded, parameters)
     scale = shared.get_float(
-        lambda: compute_training_scale(
-            discriminant[0], base_features, features, inputs.has_trained_backbone, parameters
-        )
+        lambda: compute_training_scale(discriminant[0], base_features, features, inputs, parameters)
     )
     tensors = apply_training_scale(inputs.plan, discriminant, scale, base_weight, shared, parameters)
     return (

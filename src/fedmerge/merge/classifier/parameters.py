@@ -49,6 +49,10 @@ class ClassifierParameters:
     initial_scale: float = 0.6
     measured_scale: float = 0.85
     max_row_norm: float = 0.25
+    max_slow_row_norm: float = 2.0
+    slow_relative_change: float = 0.2
+    """Rows may have ``max_slow_row_norm`` while a round moves the class means by at most this fraction of the
+    features' norm."""
     max_row_excess: float = 16.0
     """Beside any member that does not scale its logits, rows exceed their limit by at most this factor."""
 

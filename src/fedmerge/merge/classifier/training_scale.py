@@ -12,6 +12,7 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.mean_step import LOGIT_SCALE_KEY
 from fedmerge.formats.update_schema import SCALES_LOGITS_KEY
+from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses, Head
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.subset import SharedValues, sample_evenly
@@ -40,21 +41,38 @@ def compute_training_scale(
     weight: Array,
     base: FeatureSample,
     predicted: FeatureSample,
-    has_trained_backbone: bool,
+    inputs: AlignedInputs,
     parameters: ClassifierParameters,
 ) -> float:
     """Return the factor, at most 1, that limits the rows' norm to ``max_row_norm`` times the features'.
 
     It is 1 for a frozen backbone whose feature maps show no change beyond rounding errors. The maps alone do
-    not tell, because SGD hardly moves a backbone with small initial weights.
+    not tell, because SGD hardly moves a backbone with small initial weights. If training moves the class
+    means slowly, the limit is at least ``_compute_slow_training_norm``.
     """
     feature_norm = math.sqrt(_compute_variance(predicted.means) + base.within_class_variance)
     change = math.sqrt(_compute_variance(predicted.means - base.means))
     is_unchanged = predicted is not base and change < math.sqrt(MIN_RELATIVE_VARIANCE) * feature_norm
-    if is_unchanged and not has_trained_backbone:
+    if is_unchanged and not inputs.has_trained_backbone:
         return 1.0
     max_norm = max(parameters.max_row_norm * feature_norm, _MIN_ROW_NORM)
+    if predicted is not base:
+        max_norm = max(max_norm, _compute_slow_training_norm(feature_norm, change / inputs.step, parameters))
     return min(max_norm / _compute_row_norm(weight, parameters), 1.0)
+
+
+def _compute_slow_training_norm(
+    feature_norm: float, change: float, parameters: ClassifierParameters
+) -> float:
+    """Return the row norm that members can train against if a round moves the class means by ``change``.
+
+    SGD's step in the backbone grows with the rows, so short rows slow a low learning rate further. Tiny
+    features are excluded: they move little if a high rate has deactivated their units.
+    See journal/bugs/small-networks-from-scratch.md.
+    """
+    max_norm = parameters.max_slow_row_norm * min(feature_norm, 1.0)
+    slow_change = parameters.slow_relative_change * feature_norm
+    return max_norm * slow_change / change if change > slow_change else max_norm
 
 
 def apply_training_scale(
