@@ -12,9 +12,9 @@ loss rate. The load average was 120 to 280 on 32 cores, and the runs overlapped.
 | Whole chunks, on 8 and 4 streams | 163 | 333 |
 | The same with BBR on both ends | 37 | 23 |
 | Parts of 1 MiB, on up to 32 streams | 48, 41 | 78, 66 |
-| **The same, without stale connections** | 47, 48 | 53, 56 |
+| **The same, without stale connections** | 47, 48, 40 | 53, 56, 54 |
 | The same, down for 30 s in every 130 | 145, 143 | 102, 114 |
-| **The same, with retransmissions at least every 10 s** | 107, 100 | 98; 44 between two outages |
+| **The same, with retransmissions at least every 10 s** | 107, 100, 112 | 98, 85; 44 between two outages |
 
 - **BBR** is best, but a process without privileges can select it only where its module is loaded. The manual recommends it.
 - **Smaller chunks** would change the stored layout, and multiply the fsyncs of every upload.
@@ -23,10 +23,22 @@ loss rate. The load average was 120 to 280 on 32 cores, and the runs overlapped.
 
 ## Parts have no state of their own
 
-A node keeps them in memory, within the budget for uploads, and the request that completes a chunk validates and stores it as usual. If a failover spreads the parts,
-or they expire, the commit answers `chunks_missing`, which the SDK already handles. After three such restarts it sends whole chunks.
+A node keeps them in memory, within the budget for uploads, and the request that completes a chunk validates and stores it as usual. If a part fails,
+or the others expire, the commit answers `chunks_missing`, which the SDK already handles. After three such restarts it sends whole chunks.
 
 Behind a public address, connections reach different nodes, so uploads keep whole chunks. Forwarding each part to the chunk's first holder would lift that limit.
+
+## A stall under overload
+
+The first version chose a node for each part. One `node_overloaded` then moved the remaining parts of all chunks to other nodes, each abandoned chunk held its buffer for
+120 s, and that caused more refusals. Now a chunk keeps the node of its first part and is given up after a failure, and a node discards a chunk that has had no request for
+2 s if another waits for memory. The two changes were measured together, with 8 members of about 100 MB on three nodes with a budget of 128 MiB:
+
+| | Seconds for an upload |
+| --- | --- |
+| Whole chunks | 45 to 54 |
+| A node for each part | Not all had ended after 180 |
+| **A node for each chunk** | 37 to 57 |
 
 ## Stale connections
 

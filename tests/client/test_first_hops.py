@@ -27,13 +27,4 @@ def record_backlogs(selector, **mebibytes):
 def test_first_holder_is_passed_only_for_a_much_smaller_backlog(mebibytes, expected_url):
     record_backlogs(selector := FirstHopSelector(), **mebibytes)
 
-    assert selector.select_urls(CHUNK)[0] == expected_url
-
-
-def test_all_parts_of_a_chunk_go_to_the_same_node():
-    selector = FirstHopSelector()
-    assert selector.select_urls(CHUNK)[0] == "a"
-    record_backlogs(selector, a=500)
-
-    assert selector.select_urls(CHUNK)[0] == "a"
-    assert selector.select_urls(CHUNK.model_copy(update={"index": 1}))[0] == "b"
+    assert selector.order_urls(CHUNK)[0] == expected_url

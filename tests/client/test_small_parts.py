@@ -1,9 +1,13 @@
 """Transfers in parts of 1 MiB, which the SDK uses on a link with a long round trip."""
 
+from collections import defaultdict
+
 import pytest
 
 from fedmerge import create_mlp_spec
+from fedmerge.client.connection import Endpoint
 from fedmerge.client.transport import Transport
+from fedmerge.errors import UnavailableError
 from fedmerge.formats.tensor_file import write_model_file
 from tests.support.federations import create_random_update
 
@@ -49,13 +53,33 @@ def test_upload_ends_with_whole_chunks_if_parts_reach_different_nodes(
 
     def spread_parts(transport, route_name, parameters, *arguments, **options):
         if route_name == "put_chunk_part":
-            options["preferred_urls"] = [client.credentials.endpoints[parameters["part"] % 2]]
+            options["endpoint"] = transport._endpoints[parameters["part"] % 2]
         return open_response(transport, route_name, parameters, *arguments, **options)
 
     monkeypatch.setattr(Transport, "open_response", spread_parts)
 
     assert client.upload(update).digest == update.digest
     assert max(list_body_sizes(requests, "put_chunk")) > MIB
+
+
+def test_refused_part_moves_no_part_of_a_chunk_to_another_node(create_federation, requests, monkeypatch):
+    federation, open_response = create_federation(spec=SPEC), Endpoint.open_response
+    update, refusals, urls_by_chunk = federation.create_update(0), [1], defaultdict(set)
+
+    def refuse_one_part(endpoint, method, path, *arguments):
+        chunk_path, _, part_index = path.partition("/parts/")
+        if part_index:
+            start_count = sum(name == "start_upload" for name, _ in requests)
+            urls_by_chunk[start_count, chunk_path].add(endpoint.url)
+        if part_index == "1" and refusals:
+            refusals.clear()
+            raise UnavailableError("node_overloaded", "No buffer became free.")
+        return open_response(endpoint, method, path, *arguments)
+
+    monkeypatch.setattr(Endpoint, "open_response", refuse_one_part)
+
+    assert federation.clients["member-00"].upload(update).digest == update.digest
+    assert not refusals and {len(urls) for urls in urls_by_chunk.values()} == {1}
 
 
 def test_model_that_was_fetched_in_parts_is_the_published_one(create_federation, requests, tmp_path):

@@ -50,6 +50,14 @@ async def test_abandoned_chunk_expires_but_not_during_a_request():
             assert not parts
 
 
+async def test_chunk_without_a_request_is_discarded_for_one_that_waits():
+    budget = MemoryBudget(SIZE, None)
+    async with open_collector(budget, 3600) as collector:
+        async with collector.open_chunk(("upload", 0), SIZE, "member") as parts:
+            parts[0] = memoryview(b"part")
+        await wait_for_free_budget(budget)
+
+
 async def test_part_is_refused_while_the_budget_is_full():
     budget = MemoryBudget(SIZE, 0.001)
     async with open_collector(budget, 3600) as collector:

@@ -15,18 +15,17 @@ class FirstHopSelector:
 
     def __init__(self) -> None:
         self._backlogs: dict[str, int] = {}
-        self._urls_by_index: dict[int, list[str]] = {}
 
     def record_response(self, headers: Mapping[str, str]) -> None:
         with suppress(ValidationError):
             self._backlogs = BACKLOGS_ADAPTER.validate_json(headers.get(BACKLOGS_HEADER, "{}"))
 
-    def select_urls(self, chunk: ChunkTarget) -> list[str]:
-        """Return the URLs in order of preference. It never changes, because all parts need the same node."""
+    def order_urls(self, chunk: ChunkTarget) -> list[str]:
+        """Return the URLs in order of preference."""
         backlogs = self._backlogs
 
         def get_cost(url: str) -> float:
             backlog = backlogs.get(url, 0)
             return backlog if url == chunk.urls[0] else _BACKLOG_FACTOR * backlog + MIN_BACKLOG_BYTES
 
-        return self._urls_by_index.setdefault(chunk.index, sorted(chunk.urls, key=get_cost))
+        return sorted(chunk.urls, key=get_cost)

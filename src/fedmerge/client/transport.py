@@ -231,6 +231,12 @@ class Transport:
         content = self.send_request(route_name, None, query=None, timer=timer, **path_parameters)
         return {REQUEST_ID_HEADER: parse_response(content, NewRequestId).request_id}
 
+    def select_endpoint(self, preferred_urls: Collection[str], timer: RetryTimer) -> Endpoint:
+        """Return the best usable endpoint, and wait while there is none."""
+        if self._process_id != os.getpid():  # Either process could read an inherited connection's response.
+            self._create_selector()
+        return self._selector.select_endpoint(preferred_urls, timer.record_failure)
+
     @contextmanager
     def open_response(
         self,
@@ -242,16 +248,13 @@ class Transport:
         headers: Mapping[str, str] | None = None,
         body: Body = None,
         preferred_urls: Collection[str] = (),
+        endpoint: Endpoint | None = None,
     ) -> Iterator[BaseHTTPResponse]:
-        """Make one attempt on the best node. An error in the ``with`` block counts against that node."""
-        if (
-            self._process_id != os.getpid()
-        ):  # On an inherited connection, either process could read a response.
-            self._create_selector()
+        """Make one attempt on ``endpoint`` or the best node. An error in the block counts against it."""
         route = ROUTES[route_name]
         path = route.format_path(**path_parameters) + (f"?{urlencode(query)}" if query else "")
+        endpoint = endpoint or self.select_endpoint(preferred_urls, timer)
         selector = self._selector
-        endpoint = selector.select_endpoint(preferred_urls, timer.record_failure)
 
         def check_stall(stalled_seconds: float) -> None:
             timer.check_cancelled()

@@ -7,9 +7,11 @@ from pathlib import Path
 
 import numpy as np
 
+from fedmerge.client.connection import Endpoint
 from fedmerge.client.first_hops import FirstHopSelector
 from fedmerge.client.transfer import (
     SLICE_BYTES,
+    PartAttempt,
     ProgressCallback,
     create_transfer_timer,
     interleave_by_node,
@@ -19,7 +21,7 @@ from fedmerge.client.transfer import (
 from fedmerge.client.transport import RetryTimer, Transport, logger, parse_response
 from fedmerge.errors import ConflictError, FedmergeError
 from fedmerge.formats.initial_model import serialize_initial_model
-from fedmerge.formats.layout import MAX_CHUNK_BYTES, plan_chunks
+from fedmerge.formats.layout import plan_chunks
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.statements import SignedStatement
 from fedmerge.formats.tensor_file import parse_header_size, serialize_tensors
@@ -37,7 +39,7 @@ from fedmerge.protocol.operator_messages import StagedModel
 
 _MAX_RESTART_COUNT = 20
 _MAX_STREAM_COUNT = 8
-# The parts of a chunk can be spread over nodes, or expire. Later restarts send whole chunks, which cannot.
+# A chunk with a failed part needs a restart. Later restarts send whole chunks, which are retried at once.
 _MAX_SPLIT_RESTART_COUNT = 3
 
 
@@ -167,35 +169,59 @@ def _send_chunks(
         )
     timer, first_hops = create_transfer_timer(transport), FirstHopSelector()
 
-    def send_range(chunk: ChunkTarget, start: int, size: int, report_amount: Callable[[int], None]) -> None:
-        stop = min(start + size, chunk.size)
+    endpoints: dict[int, Endpoint] = {}  # By chunk index. All parts of a chunk need the same node.
+    failed_indices: set[int] = set()
+
+    def send_range(
+        route_name: str,
+        chunk: ChunkTarget,
+        span: range,
+        report_amount: Callable[[int], None],
+        endpoint: Endpoint | None = None,
+        **parameters: int,
+    ) -> None:
         buffers = (
-            block.get_bytes(update.arrays)[max(start - block.offset, 0) : stop - block.offset]
+            block.get_bytes(update.arrays)[max(span.start - block.offset, 0) : span.stop - block.offset]
             for block in layouts[chunk.index].blocks
-            if start < block.offset + block.size and block.offset < stop
+            if span.start < block.offset + block.size and block.offset < span.stop
         )
-        parameters: dict[str, str | int] = {"federation": federation, "upload_id": status.upload_id}
-        parameters |= {"index": chunk.index} | ({"part": start // size} if size < chunk.size else {})
         with transport.open_response(
-            "put_chunk_part" if size < chunk.size else "put_chunk",
-            parameters,
+            route_name,
+            {"federation": federation, "upload_id": status.upload_id, "index": chunk.index, **parameters},
             timer,
-            headers=_create_binary_headers(stop - start),
+            headers=_create_binary_headers(len(span)),
             body=_iterate_slices(buffers, report_amount),
-            preferred_urls=first_hops.select_urls(chunk),
+            preferred_urls=first_hops.order_urls(chunk),
+            endpoint=endpoint,
         ) as response:
             response.read()
             first_hops.record_response(response.headers)
+
+    def send_part(
+        chunk: ChunkTarget, size: int, part_index: int, report_amount: Callable[[int], None]
+    ) -> None:
+        """After a failure the chunk's other parts are skipped. The commit then reports it as missing."""
+        if chunk.index in failed_indices:
+            return
+        if chunk.index not in endpoints:
+            endpoints.setdefault(chunk.index, transport.select_endpoint(first_hops.order_urls(chunk), timer))
+        span = range(chunk.size)[part_index * size : (part_index + 1) * size]
+        try:
+            send_range("put_chunk_part", chunk, span, report_amount, endpoints[chunk.index], part=part_index)
+        except FedmergeError:
+            failed_indices.add(chunk.index)
+            raise
+
+    def list_attempts(chunk: ChunkTarget) -> list[PartAttempt]:
+        if part_size is None or chunk.size <= part_size:
+            return [partial(send_range, "put_chunk", chunk, range(chunk.size))]
+        return [partial(send_part, chunk, part_size, index) for index in range(-(-chunk.size // part_size))]
 
     # The last chunks hold the classifier, whose merge takes longest.
     missing_chunks = interleave_by_node(chunk for chunk in reversed(status.chunks) if not chunk.is_stored)
     part_size = status.chunks[0].part_size if may_split and needs_small_parts(transport) else None
     transfer_parts(
-        [
-            partial(send_range, chunk, start, part_size or chunk.size)
-            for chunk in missing_chunks
-            for start in range(0, max(chunk.size, 1), part_size or MAX_CHUNK_BYTES)
-        ],
+        [attempt for chunk in missing_chunks for attempt in list_attempts(chunk)],
         timer,
         on_progress,
         completed_amount=sum(chunk.size for chunk in status.chunks if chunk.is_stored),

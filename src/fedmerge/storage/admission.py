@@ -37,6 +37,10 @@ class MemoryBudget:
         self._waiting: list[_Request] = []
         self.used_bytes = 0
 
+    @property
+    def has_waiting_request(self) -> bool:
+        return bool(self._waiting)
+
     @asynccontextmanager
     async def reserve_bytes(self, owner: str, size: int) -> AsyncIterator[None]:
         """Hold ``size`` bytes of the budget; raise ``UnavailableError`` after the queue timeout."""

@@ -14,6 +14,7 @@ from fedmerge.errors import UnavailableError
 from fedmerge.storage.admission import MemoryBudget
 
 PART_BYTES = 2**20
+_EVICTION_SECONDS = 2.0  # Far below the time for which a request waits for the budget.
 
 _ChunkKey = tuple[str, int]
 
@@ -32,7 +33,10 @@ class _PartialChunk:
 
 
 class PartCollector:
-    """A chunk holds its size in ``budget`` while it has a request, and ``timeout_seconds`` after a part."""
+    """A chunk holds its size in ``budget`` while it has a request, and ``timeout_seconds`` after a part.
+
+    A chunk without a request may be abandoned, so it is discarded sooner if another waits for the budget.
+    """
 
     def __init__(self, budget: MemoryBudget, timeout_seconds: float) -> None:
         self._budget = budget
@@ -65,13 +69,17 @@ class PartCollector:
         try:
             async with self._budget.reserve_bytes(owner, size):
                 chunk.admission_ended.set()
+                idle_seconds, interval_seconds = 0.0, min(_EVICTION_SECONDS, self._timeout_seconds)
                 while chunk.request_count or chunk.parts:
                     chunk.request_ended.clear()
                     try:
-                        async with asyncio.timeout(self._timeout_seconds):
+                        async with asyncio.timeout(interval_seconds):
                             await chunk.request_ended.wait()
+                        idle_seconds = 0.0
                     except TimeoutError:
-                        if not chunk.request_count:
+                        idle_seconds += interval_seconds
+                        is_expired = idle_seconds >= self._timeout_seconds or self._budget.has_waiting_request
+                        if is_expired and not chunk.request_count:
                             return
         except UnavailableError as error:
             chunk.admission_error = error
