@@ -93,3 +93,34 @@ Seconds until all 20 had the version, at a load of 40 to 90:
 | Also etcd's leader | 5.8, 6.2, 6.7 | 11.3, 10.4, 11.3 | 15.4 |
 
 In the run of 17.1 s, the load was 86, and the mark came 15 s after the fault. The probable cause is the exemption of nodes whose loop is late.
+
+## Detection under load
+
+The exemption was the cause. `--overloaded` pauses the slow node's process for 0.3 s of every second, and it then stayed unmarked for over 20 s.
+Logs of each measurement, at a load of 150 to 235, showed three more causes.
+
+| Cause | Change |
+| --- | --- |
+| A mean delay of 50 ms in the last 3 s exempted a node entirely, and a lost heartbeat kept that flag set. | A node measures for how long its loop was on time during the probe, and its rate is bounded by that time. The flag applies only to a node that does not answer, and expires. |
+| The coordinator counted the answers that its own link had lost as slow links, so the median fell and nobody was slow. | It judges itself by the answers that arrived, and its second window sends no requests. |
+| Its mark did not get through. The others detected it again up to 7 s later, and read from it meanwhile. | The last renewal of the lease carries the mark. |
+| A burst of work lowered the fast nodes' probe rates to 3 MB/s, under eight times a timeout's rate. | The reference is the better of the two windows. |
+
+The changes were measured only together. Seconds until all 20 waiters had the version, on 32 cores that other jobs kept at a load of 107 to 205:
+
+| Runs | Before, 1 Mbit/s | After, 1 Mbit/s | After, dead |
+| --- | --- | --- | --- |
+| Alternating, `--overloaded` | 29.2, 50.0, 41.6 | 9.6, 20.4, 12.6 | 12.2, 8.2, 9.6 |
+| Alternating | 14.2, 10.0, 11.0, 12.3, 15.5, 17.0 | 27.9, 14.7, 13.3, 12.8, 13.9, 17.5 | 11.4, 9.4, 7.1, 8.5, 11.1, 8.8 |
+| Alternating, without the earlier code | | 18.3, 17.1, 10.6 | 27.4, 17.3, 10.2 |
+| Two clusters with simultaneous faults | | 11.1, 28.3, 17.5 | 6.0, 17.9, 18.6 |
+| The same, `--overloaded` | | 14.9, 27.7, 17.4, 9.3 | 11.2, 17.1, 19.8, 5.9 |
+
+In one more simultaneous pair, a cluster did not start. Without `--overloaded`, the changes show no gain.
+
+**Open.** Four of the 19 pairs differ by more than 10 s: 16.5, 12.2, 10.6 and 10.4; the median is 3.7. In those four, a successor held the lease 3 to 6 s later than
+after a dead coordinator. The rest of the difference was in its merge, of which phases without transfers were slower too. A dead coordinator alone
+took 6 to 27 s, so these runs cannot separate the link from the other jobs. In the pair of 10.6 s, the lease expired before the resignation, and the first mark came after 11 s.
+
+Not tried: starting the second window before the first one's late answers, which would save about 1 s; sharing one probe among concurrent detections;
+and taking the lease from a marked holder at once, which would let a false mark replace an idle coordinator.
