@@ -55,3 +55,6 @@ other parts. Both ends set `TCP_RTO_MAX_MS` instead, which needs Linux 6.15.
 
 On a link that was down for 30 s in every 60, the upload took 784 s in whole chunks and 445 s with the first version of parts. With 20 s between outages, an upload without
 the option was stopped unfinished after 4 minutes, and one with it took 208 s.
+
+With a node for each chunk, and eight streams after an outage, uploads took 39 s without outages, 75 s with one, and 105 s with 20 s between outages, in one run each.
+Downloads with 20 s between outages still advanced when they were stopped, and were never run to their end.
