@@ -36,6 +36,7 @@ VARIANTS = {
     "default": Variant(),
     "adam": Variant(uses_adam=True, rate_factor=0.1),
     "high-rate": Variant(rate_factor=3),
+    "very-high-rate": Variant(rate_factor=8),
     "low-rate": Variant(rate_factor=0.2),
     "few-members": Variant(member_count=4),
     "long": Variant(member_count=6, epoch_count=25),
