@@ -39,6 +39,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Bounding one member's accident](design/influence-bounds.md)
 - [One outlier stage](design/outlier-stage.md)
 - [Finding wrong preprocessing by the scale of the inputs](design/input-scale.md)
+- [Screening by tests with a known error, instead of thresholds](design/screening-evidence.md)
 
 ## Privacy
 
@@ -74,6 +75,8 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Simulating a federation](design/simulation.md)
 - [Callbacks for `transformers.Trainer` and Lightning](design/trainer-callbacks.md)
 - [The merge as a Flower strategy](design/flower-strategy.md)
+- [Colour jitter for every member](design/camera-augmentation.md)
+- [What local training can do about the gap on images](design/local-training.md)
 
 ## Rounds and versions
 
@@ -139,6 +142,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [A burst of 1,000 small uploads](design/small-uploads.md)
 - [Long histories, many tensors and cold starts](design/edge-workloads.md)
 - [Timings of algorithm 1](design/algorithm-1-timings.md)
+- [Where a full-size round spends its time](design/round-time.md)
 
 ## Measuring and testing
 
