@@ -38,6 +38,10 @@ part along the features.
 | Centre the active rows after the shortening | 32 |
 | **Also move their mean 0.1 against the features' relative mean** | 1; 0 if a BatchNorm centres the features |
 
+Seed 60020 then predicted a retired class for the samples of an untrained one. They activated only a ReLU unit that no trained class
+uses, which the fit had chosen as the unused axis. With retired classes, the axis now has a negative sum. In the 22 models of that seed's
+versions 6 to 16, with 200 samples per class, retired predictions fell from 92 to 2.
+
 Personalisation now also centres the active rows. No unit row can lose to the others on every input, unless it equals one of them and
 halves its confidence. So a frozen cosine head, which is not fitted, can still predict a retired class.
 

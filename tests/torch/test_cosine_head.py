@@ -64,9 +64,10 @@ def test_first_version_beats_the_mean_member_and_the_second_every_member(create_
 class SeparatedClasses:
     """There are fewer classes than features, and the head's scale is too small for their confidence."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, dead_unit_count=0):
         torch.manual_seed(seed)
         self.model = nn.Sequential(nn.Linear(24, 128), nn.ReLU(), CosineHead(128, len(CATALOG), 10.0))
+        self.model[0].bias.data[:dead_unit_count] = -100
         self._centers = torch.randn(len(CATALOG), 24)
         self.spec = derive_spec(self.model, self._centers, class_names=CATALOG)
         self._base = ModelArrays(copy_model_arrays(self.model)).apply_catalog(self.spec)
@@ -114,3 +115,12 @@ def test_retired_classes_are_not_predicted_for_unknown_inputs(seed):
     for arrays in task.run_round(task.spec.replace_retired_classes(CATALOG[:4])):
         load_model(task.model, arrays)
         assert task.model(inputs).argmax(dim=1).min() >= 4
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_unit_that_no_sample_activates_selects_no_retired_class(seed):
+    task = SeparatedClasses(seed, dead_unit_count=1)
+    task.run_round(task.spec)
+    for arrays in task.run_round(task.spec.replace_retired_classes(CATALOG[:4])):
+        load_model(task.model, arrays)
+        assert task.model[2](torch.eye(128)[:1])[0, :4].max() < 0

@@ -77,7 +77,9 @@ def fit_unit_rows(
     if retired_classes:
         mean_row = classes.center * np.float32(-_RETIRED_ROW_TILT / math.sqrt(sum_floats(moment.diagonal())))
         _move_mean_row(rows, ~np.isin(classes.subset.classes, retired_classes), mean_row, directions, shared)
-    return equalize_row_norms(rows, shared.get_array(lambda: _find_unused_axis(moment)))
+    axis = shared.get_array(lambda: _find_unused_axis(moment))
+    # The axis is often a ReLU unit that only unknown inputs activate. Those must not select a retired row.
+    return equalize_row_norms(rows, -axis if retired_classes and sum_floats(axis) > 0 else axis)
 
 
 def _compute_between_covariance(
