@@ -45,7 +45,8 @@ def delete_federation(federation):
     operator.delete_federation(confirm=federation.plan.name, wait_seconds=0)
     wait_until(lambda: all(item.state == "complete" for item in operator.list_deletions()), "the deletion")
     environment = federation.environment
-    remaining_objects = environment.list_stored_objects() + environment.list_archived_objects()
+    object_ids = {*environment.list_stored_objects(), *environment.list_archived_objects()}
+    remaining_objects = sorted(object_ids.difference(environment.list_audit_pages()))
     federation.history.record_fact(OPERATOR, "list_remaining_objects", remaining_objects)
 
 

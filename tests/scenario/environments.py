@@ -1,11 +1,13 @@
 """The clusters that a scenario runs on."""
 
+import asyncio
 import time
 from contextlib import contextmanager, nullcontext
 from functools import partial
 
 from fedmerge.client.archive import ArchiveClient
 from fedmerge.formats.files import replace_file
+from fedmerge.rounds.history.pages import AUDIT_PAGE_PREFIX, AuditPage
 from tests.archive.support import destroy_all_disks, run_archive_command
 from tests.history.faults import FAULTS, Injector
 from tests.support.restores import is_listening
@@ -98,6 +100,15 @@ class SimulatedEnvironment:
         self.configure_archive()
         self._injector.copy_disks()  # An earlier copy belongs to the etcd cluster that was lost.
 
+    def list_audit_pages(self):
+        """Return the ids of the objects with old entries of the audit log, which outlasts a federation."""
+
+        async def read_entries():
+            async with self._cluster.nodes["node-1"].config.create_store() as store:
+                return (await store.list_prefix(AUDIT_PAGE_PREFIX)).entries
+
+        return [AuditPage.decode_stored(entry.value).object_id for entry in asyncio.run(read_entries())]
+
     def list_archived_objects(self):
         return sorted({path.parent.name for path in self._archive_directory.glob("objects/*/*")})
 
@@ -133,6 +144,9 @@ class ExternalEnvironment:
 
     def inject_fault(self, name):
         return nullcontext()
+
+    def list_audit_pages(self):
+        return []
 
     def list_archived_objects(self):
         return []
