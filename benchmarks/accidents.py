@@ -146,7 +146,8 @@ class AccidentFederation(Federation):
             if name.endswith(scenario.scaled_suffix):
                 tensor *= scenario.scale
         update = member.create_update(self.model)
-        return Update(update.arrays, update.sample_count * scenario.count_factor, update.base_version)
+        sample_count = update.sample_count * scenario.count_factor
+        return Update(update.arrays, sample_count, update.base_version, update.base_digest)
 
 
 def score_merge(federation, base_model, updates, has_outlier_stage=True):
