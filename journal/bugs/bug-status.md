@@ -36,7 +36,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K16 | A two-step optimizer lost its hooks | Fixed | `tests/torch/test_optimizer_wrappers.py::test_two_step_optimizer_is_clipped` | [k16-two-step-optimizer](k16-two-step-optimizer.md) | |
 | K17 | Long training was rejected, and accidents passed | Fixed | `tests/torch/test_training_lengths.py::test_member_with_ten_times_the_epochs_is_merged_in_every_round`<br>`tests/merge/test_outliers.py::test_exploded_normalisation_gains_are_rejected_without_an_honest_majority`<br>`tests/merge/test_outliers.py::test_a_round_in_which_every_input_exploded_is_refused`<br>`tests/merge/test_outliers.py::test_an_unreported_high_rate_among_three_inputs_hardly_enters_the_merged_weights` | [k17-long-training-and-accidents](k17-long-training-and-accidents.md), [accident-among-three-inputs](accident-among-three-inputs.md) | [screening-evidence](../design/screening-evidence.md) |
 | K18 | Huge finite statistics spoiled the model | Fixed | `tests/merge/test_outliers.py::test_exploded_statistics_are_rejected`<br>`tests/merge/test_outliers.py::test_discounted_class_means_hardly_move_the_classifier`<br>`tests/properties/test_honest_federations.py::test_a_moderately_scaled_feature_map_costs_at_most_one_point` | [k18-huge-statistics](k18-huge-statistics.md) | [screening-evidence](../design/screening-evidence.md) |
-| K19 | Accuracy and confidence fell between rounds | Partly fixed | `tests/merge/classifier/test_accuracy.py::test_confidence_matches_accuracy_whatever_the_scale_of_the_base`<br>`tests/merge/classifier/test_accuracy.py::test_members_that_shrink_their_features_do_not_train_against_ever_longer_rows`<br>`tests/properties/test_absent_members.py::test_exclusive_classes_of_an_absent_member_with_few_samples_lose_at_most_five_points` | [k19-classifier-collapse](k19-classifier-collapse.md), [class-offsets](../design/class-offsets.md) | Three absences in a row still cost over 5 points with fewer classes than features; see [absent-classes](../design/absent-classes.md). |
+| K19 | Accuracy and confidence fell between rounds | Partly fixed | `tests/merge/classifier/test_accuracy.py::test_confidence_matches_accuracy_whatever_the_scale_of_the_base`<br>`tests/merge/classifier/test_accuracy.py::test_members_that_shrink_their_features_do_not_train_against_ever_longer_rows`<br>`tests/properties/test_absent_members.py::test_exclusive_classes_of_an_absent_member_with_few_samples_lose_at_most_five_points` | [k19-classifier-collapse](k19-classifier-collapse.md), [class-offsets](../design/class-offsets.md) | Three absences from round 2 on still cost 6 to 9 points with fewer classes than features; see [absent-classes](../design/absent-classes.md). |
 | K20 | Version 1 from independent starts is poor | Fixed | `tests/merge/test_trained_networks.py::test_first_version_from_independent_starts_beats_most_members_of_a_deep_network` | [k20-independent-starts](k20-independent-starts.md) | For a spec with a backbone. |
 | K21 | Spreadsheet syntax became classes or members | Partly fixed | `tests/formats/test_class_list.py::test_line_that_is_probably_no_name_is_refused`<br>`tests/cli/test_user_files.py::test_an_ambiguous_members_file_is_refused_with_its_cause`<br>`tests/end_to_end/test_unusual_documents.py::test_class_names_of_a_spec_file_are_normalized`<br>`tests/end_to_end/test_unusual_documents.py::test_title_of_a_class_file_is_refused` | [k21-malformed-names](k21-malformed-names.md) | A title above free-text names is detected only by its words or an empty line. |
 | K22 | An embedding model is taken for a classifier | Fixed | `tests/torch/test_member_environment.py::test_embedding_loss_without_loss_function_is_refused_in_the_first_step` | [k22-unnormalized-embedding](k22-unnormalized-embedding.md) | `create_update` sees no loss, and cannot tell. |

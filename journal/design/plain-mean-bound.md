@@ -139,3 +139,15 @@ I then limited the first to over 6.25 times the median rate, because no gain sho
 With nearly constant features, training can destroy the members' accuracy without moving far, and the predicted means then miss by many deviations. Seed 130315 falls from 87 to 16, like its plain mean.
 The step 2⁻¹⁰ gave it 67 and 29 such rounds 2.4 points, two of them over 3 less. But lagging running statistics look the same, and the step would then stop an honest federation for good.
 Rows of 4 or 2 times the limit, instead of 16, did not help seed 91283 in round 2 (47 and 54 against 54), and cost seed 94242 9 points in round 4.
+
+### Results of the second pass
+
+| Seeds | Rounds over 10 points below the plain mean | Rejections | Rounds that depend on the unit order |
+| --- | --- | --- | --- |
+| 135000 to 135399, before the changes to the discounts and to D | 3 of 1,600, which were 10 to 12 points behind before this pass too | 0 | 23 |
+| 140000 to 140199, after all changes | 0 of 800 | 0 | 15 |
+
+The last column has not improved on new seeds, although [its repaired causes](auditable-objective.md#j-preferred-the-unaligned-order-for-wrong-reasons) were real: it was 15 of 800 before.
+Of those 15 rounds, six start from tiny weights, four from independent ones, and five, which I did not examine, from a default initialisation.
+
+Seed 135107 stays open. Its only member with several classes is late, and the mapped statistics give 50 on a backbone that allows 73. Seed 91283 no longer has a rejection, but falls from 66 to 31 in round 4.
