@@ -46,7 +46,12 @@ def needs_result_files(plan: MergePlan, rank_factor: float, memory_bytes: int) -
     estimate = get_algorithm(plan.algorithm_version).estimate_memory(
         plan.spec, plan.settings.importance, math.ceil(len(plan.inputs) * rank_factor), plan.has_base
     )
-    return _compute_required_bytes(estimate) > memory_bytes
+    return _exceeds_result_memory(estimate, memory_bytes)
+
+
+def _exceeds_result_memory(estimate: MemoryEstimate, memory_bytes: int) -> bool:
+    """Half of the memory stays free: a node may also have to keep the results of lost workers."""
+    return 2 * _compute_required_bytes(estimate) > memory_bytes
 
 
 def check_merge_fits(
@@ -69,7 +74,7 @@ def check_merge_fits(
         spec, importance, math.ceil(input_count * rank_factor), has_base
     )
     memory_bytes, name = list_memory_limits(membership)[0 if needs_every_node else -1]
-    if _compute_required_bytes(estimate) > memory_bytes:  # The nodes then keep results in files.
+    if _exceeds_result_memory(estimate, memory_bytes):  # The nodes then keep results in files.
         estimate = min(estimate, estimate_with_result_files(spec, estimate), key=_compute_required_bytes)
     required_bytes = _compute_required_bytes(estimate) + extra_bytes
     if required_bytes > memory_bytes:

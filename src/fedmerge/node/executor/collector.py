@@ -15,6 +15,9 @@ from fedmerge.node.executor.result_files import CorruptResultError, ResultSpille
 from fedmerge.node.executor.speculation import CHECK_PREFIX, SPECULATIVE_PREFIX
 from fedmerge.node.executor.worker_run import ResultContext, ResultUnavailableError
 
+# An iteration of the event loop serves every running fetch. Hundreds would delay heartbeats and the lease.
+MAX_FETCH_COUNT = 16
+
 
 class ResultCollector:
     """``fetch_result`` takes a holder and a task key. ``find_inline_result`` is None for other results."""
@@ -27,6 +30,7 @@ class ResultCollector:
         self.results: dict[str, Arrays] = {}
         self._fetch_from_holder = fetch_result
         self._find_inline_result = find_inline_result
+        self._fetch_slots = asyncio.Semaphore(MAX_FETCH_COUNT)
         self._collections: dict[str, asyncio.Task[str | None]] = {}
         self._prefetches: dict[str, asyncio.Task[Arrays | None]] = {}  # By the key of the speculative task.
 
@@ -60,7 +64,8 @@ class ResultCollector:
         return await self._collections[key]
 
     async def _fetch_result(self, holder: str, key: str) -> Arrays:
-        return await self._spiller.fetch_result(partial(self._fetch_from_holder, holder, key))
+        async with self._fetch_slots:
+            return await self._spiller.fetch_result(partial(self._fetch_from_holder, holder, key))
 
     async def _prefetch_result(self, key: str, holder: str) -> Arrays | None:
         try:
