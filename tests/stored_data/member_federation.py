@@ -22,7 +22,7 @@ def create_batches(seed):
     return [(2 * torch.eye(4)[labels] + torch.rand(32, 4, generator=generator), labels) for _ in range(8)]
 
 
-def train_member(client, seed, learning_rate=0.05):
+def train_member(client, seed, learning_rate=0.05, weight_scale=1):
     """Run one round with a new ``Member``, as a new process would. Return the receipt."""
     model, batches = create_model(), create_batches(seed)
     member = Member(client, model, batches, class_names=CLASS_NAMES, validation_loader=create_batches(99))
@@ -33,6 +33,7 @@ def train_member(client, seed, learning_rate=0.05):
         optimizer.zero_grad()
         member.compute_loss(model(inputs), labels).backward()
         optimizer.step()
+    model[0].weight.data *= weight_scale
     return member.finish_round()
 
 
@@ -72,14 +73,15 @@ def fill_member_federation(cluster, directory, importance):
     operator.add_classes(["eggs"])
     upload_late_update(clients[-1], 1, importance)
     run_round([0.05] * 5)
-    manifest, receipts = run_round([0.05] * 4 + [0.25, 10])
+    rejected_receipt = train_member(clients[5], 5, weight_scale=10_000)
+    manifest, receipts = run_round([0.05] * 4 + [0.25])
     assert manifest.rejected_uploads and manifest.mean_step_digest
     discount = clients[4].get_upload(receipts[4]).discount
     return federation, {
         "discounted_receipt": receipts[4].model_dump(),
         "weight_factor": discount and discount.weight_factor,
-        "rejected_receipt": receipts[5].model_dump(),
-        "rejection_code": clients[5].get_upload(receipts[5]).reason.code,
+        "rejected_receipt": rejected_receipt.model_dump(),
+        "rejection_code": clients[5].get_upload(rejected_receipt).reason.code,
         "open_round_receipt": train_member(clients[0], 0).model_dump(),
         "statuses": [item.status for item in operator.list_versions() if item.version],
         "ca_certificate": clients[0].credentials.ca_certificate,

@@ -15,10 +15,10 @@ from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.glob("members-*.tar.xz"))
 
 
-def restore_clients(operator, stored_directory, output_directory):
+def restore_clients(operator, stored_directory, output_directory, member_count=MEMBER_COUNT):
     """The resumed cluster has a new certificate authority, so the stored evidence is verified separately."""
     clients = []
-    for member in (f"member-{index:02}" for index in range(MEMBER_COUNT)):
+    for member in (f"member-{index:02}" for index in range(member_count)):
         clients.append(client := Client(operator.rotate_token(member, output_directory)))
         if (source := stored_directory / member).exists():
             shutil.copytree(

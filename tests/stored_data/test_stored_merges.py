@@ -2,18 +2,29 @@
 
 import json
 import tarfile
+from pathlib import Path
 
 import pytest
 
-from tests.stored_data.write_archive import ARCHIVE_DIRECTORY
-from tests.stored_data.write_merges import summarize_merge
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
+from tests.stored_data.merge_cases import list_changed_cases
+from tests.support.cpu_targets import run_on_other_target
 
 
-@pytest.mark.parametrize("algorithm_version", [3])
+def extract_cases(algorithm_version, directory):
+    path = Path(__file__).with_name("archives") / f"merges-algorithm-{algorithm_version}.tar.xz"
+    with tarfile.open(path) as archive:
+        archive.extractall(directory, **({"filter": "data"} if hasattr(tarfile, "data_filter") else {}))
+    return json.loads((directory / "cases.json").read_text())
+
+
+@pytest.mark.parametrize("algorithm_version", range(3, NEWEST_ALGORITHM_VERSION + 1))
 def test_stored_merges_have_their_stored_digests(algorithm_version, tmp_path):
-    with tarfile.open(ARCHIVE_DIRECTORY / f"merges-algorithm-{algorithm_version}.tar.xz") as archive:
-        archive.extractall(tmp_path, **({"filter": "data"} if hasattr(tarfile, "data_filter") else {}))
-    cases = json.loads((tmp_path / "cases.json").read_text())
+    cases = extract_cases(algorithm_version, tmp_path)
     assert {"mean_step", "refitted_classifier"} < cases["kronecker-shared"]["expected"].keys()
-    for name, case in cases.items():
-        assert summarize_merge(tmp_path, case)[1] == case["expected"], name
+    assert list_changed_cases(tmp_path) == []
+
+
+def test_other_cpu_target_gives_the_stored_digests_of_algorithm_4(tmp_path):
+    extract_cases(4, tmp_path)
+    assert run_on_other_target(list_changed_cases, [str(tmp_path)]) == [[]]

@@ -13,12 +13,15 @@ from pathlib import Path
 
 import numpy as np
 
-from fedmerge import Update
+from fedmerge import OperatorClient, Update
+from fedmerge.client.archive import ArchiveClient
 from fedmerge.cluster.storage_format import STORAGE_FORMAT_VERSION
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.tensor_file import write_model_file
 from fedmerge.formats.update_schema import list_expected_tensors
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
+from tests.archive.support import run_archive_command, wait_until_archived
+from tests.stored_data.feature_federation import fill_feature_federation
 from tests.stored_data.member_federation import fill_member_federation
 from tests.support.cluster import FaultCluster
 from tests.support.federations import IMPORTANCE_KINDS, SMALL_SPEC, create_random_update, start_federation
@@ -27,7 +30,11 @@ from tests.support.waiting import wait_until
 ARCHIVE_DIRECTORY = Path(__file__).with_name("archives")
 NODE_COUNT = 2  # etcd then has one voter, which can move to other ports without a quorum of others.
 # No private key or token is stored. node.toml holds only the hash of a discarded operator token.
-_STORED_PATTERNS = ("expected.json", "metadata.sqlite*", "nodes/*/node.toml", "nodes/*/data", "members")
+_STORED_PATTERNS = (
+    *("expected.json", "metadata.sqlite*", "members", "off-site"),
+    *("nodes/*/node.toml", "nodes/*/data", "nodes/*/commit-log"),
+)
+OFF_SITE_KEY = "00" * 32
 _RANK = 2
 
 
@@ -99,6 +106,28 @@ def train_federation(cluster, directory, importance):
     return describe_federation(federation, 0) | stored
 
 
+def train_feature_federation(cluster, directory):
+    """Store the state directory of the member that has uploaded to the open round."""
+    federation, stored = fill_feature_federation(cluster, directory)
+    state_directory = federation.clients["member-00"].evidence_directory.parent
+    shutil.copytree(state_directory, cluster.data_directory / "members" / federation.name / "member-00")
+    return describe_federation(federation, 0) | stored
+
+
+def offload_federation(cluster, directory, initial_model):
+    """Leave the inputs of version 1 only in the off-site archive."""
+    (key_path := directory / "archive.key").write_text(OFF_SITE_KEY)
+    run_archive_command(
+        cluster, "configure", (cluster.data_directory / "off-site").as_uri(), "--key-file", key_path
+    )
+    stored = fill_federation(cluster, directory, "diagonal", initial_model)
+    with OperatorClient(cluster.operator_config_path) as operator:
+        operator.change_retention(keep_inputs=1, keep_versions=5)
+        wait_until(lambda: ArchiveClient(operator).get_status().offloaded_object_count == 3, "the offloading")
+    wait_until_archived(cluster)
+    return stored
+
+
 def describe_federation(federation, first_number):
     operator = federation.operator
     versions = map(operator.get_version, range(first_number, operator.get_version().number + 1))
@@ -123,10 +152,18 @@ def remove_owner(member):
 
 
 def write_archive(backend, directory, prefix):
+    name = f"{prefix}storage-{STORAGE_FORMAT_VERSION}-algorithm-{NEWEST_ALGORITHM_VERSION}-{backend}.tar.xz"
+    if (ARCHIVE_DIRECTORY / name).exists():
+        return
     initial_model = directory / "initial.safetensors"
     write_model_file(initial_model, create_random_update(seed=99).tensors)
-    with FaultCluster(directory / "cluster", NODE_COUNT, backend) as cluster:
-        if prefix == "sealed-":
+    zones = ("north", "south") if prefix == "features-" else ()
+    with FaultCluster(directory / "cluster", NODE_COUNT, backend, zones=zones) as cluster:
+        if prefix == "features-":
+            federations = [train_feature_federation(cluster, directory)]
+        elif prefix == "off-site-":
+            federations = [offload_federation(cluster, directory, initial_model)]
+        elif prefix == "sealed-":
             federations = [seal_federation(cluster, directory)]
         elif prefix == "members-":
             federations = [train_federation(cluster, directory, kind) for kind in IMPORTANCE_KINDS]
@@ -137,14 +174,14 @@ def write_archive(backend, directory, prefix):
             ]
     root = cluster.data_directory
     (root / "expected.json").write_text(json.dumps({"backend": backend, "federations": federations}))
-    name = f"storage-{STORAGE_FORMAT_VERSION}-algorithm-{NEWEST_ALGORITHM_VERSION}-{backend}.tar.xz"
-    with tarfile.open(ARCHIVE_DIRECTORY / (prefix + name), "x:xz") as archive:
+    with tarfile.open(ARCHIVE_DIRECTORY / name, "x:xz") as archive:
         for pattern in _STORED_PATTERNS:
             for path in sorted(root.glob(pattern)):
                 archive.add(path, path.relative_to(root), filter=remove_owner)
 
 
 if __name__ == "__main__":
-    for backend, prefix in itertools.product(("sqlite", "etcd"), ("members-", "sealed-", "")):
+    variants = [("sqlite", prefix) for prefix in ("members-", "features-", "off-site-")]
+    for backend, prefix in [*variants, *itertools.product(("sqlite", "etcd"), ("sealed-", ""))]:
         with tempfile.TemporaryDirectory() as directory:
             write_archive(backend, Path(directory), prefix)

@@ -13,40 +13,32 @@ import torch
 from torch import nn
 
 import fedmerge.torch
+from benchmarks.heads.models import HEADS
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import write_model_file
-from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
-from fedmerge.merge.api import OldBase, merge_updates
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
+from tests.stored_data.merge_cases import summarize_merge
+from tests.stored_data.simulated_merges import write_simulated_cases
 from tests.stored_data.write_archive import ARCHIVE_DIRECTORY, remove_owner
 from tests.support.mean_steps import FLAG
 
 CLASS_NAMES = [f"product-{index}" for index in range(10)]
 INPUT_SIZE = 8
+_VARIANTS = [
+    ("diagonal", "linear"),
+    ("kronecker", "linear"),
+    ("diagonal", "cosine"),
+    ("kronecker", "temperature"),
+]
 
 
-def summarize_merge(directory, case):
-    """Merge the files that ``case`` names, and return everything that a manifest would record."""
-    result = merge_updates(
-        ModelSpec.load(directory / case["spec"]),
-        [directory / name for name in case["updates"]],
-        base_model=case["base"] and directory / case["base"],
-        old_bases={0: OldBase(1, directory / case["old_base"])} if "old_base" in case else None,
-        noise_variance=case.get("noise_variance", 0.0),
-        algorithm_version=case["algorithm_version"],
-        thread_count=2,
-    )
-    digests = {kind: file.digest for kind, file in result.side_outputs.items()}
-    objectives = [result.objective, result.unaligned_objective]
-    return result, {"model": result.model_digest, **digests, "objectives": objectives}
-
-
-def create_model():
+def create_model(head_kind):
     hidden_layers = nn.Linear(INPUT_SIZE, 12), nn.BatchNorm1d(12), nn.ReLU(), nn.Linear(12, 12), nn.ReLU()
-    return nn.Sequential(*hidden_layers, nn.Linear(12, len(CLASS_NAMES)))
+    return nn.Sequential(*hidden_layers, HEADS[head_kind](12, len(CLASS_NAMES)))
 
 
-def train_update(importance, base_path, base_version, frozen_prefix):
-    model, centers = create_model(), torch.arange(80.0).reshape(-1, INPUT_SIZE).square().sin() * 2
+def train_update(importance, head_kind, base_path, base_version, frozen_prefix):
+    model, centers = create_model(head_kind), torch.arange(80.0).reshape(-1, INPUT_SIZE).square().sin() * 2
     if base_path:
         fedmerge.torch.load_model(model, base_path)
     labels = torch.randperm(len(CLASS_NAMES) - 1)[torch.randint(6, (12, 32))]
@@ -63,22 +55,28 @@ def train_update(importance, base_path, base_version, frozen_prefix):
     return fedmerge.Update(update.arrays | FLAG, update.sample_count, base_version, update.base_digest)
 
 
-def write_cases(directory, importance):
+def write_cases(directory, importance, head_kind):
     """Return the cases by name, and write their files."""
-    cases, spec = {}, fedmerge.torch.derive_spec(create_model(), torch.zeros(2, 8), class_names=CLASS_NAMES)
-    spec.save(directory / "spec")
+    spec = fedmerge.torch.derive_spec(create_model(head_kind), torch.zeros(2, 8), class_names=CLASS_NAMES)
+    cases, prefix = {}, importance if head_kind == "linear" else f"{importance}-{head_kind}"
+    spec.save(directory / f"{prefix}-spec")
     retiring_spec = ModelSpec.model_validate(spec.model_dump() | {"retired_class_names": CLASS_NAMES[2:4]})
-    retiring_spec.save(directory / "retiring-spec")
+    retiring_spec.save(directory / f"{prefix}-retiring-spec")
 
     def add_case(name, base, versions=(1,) * 4, frozen_prefixes=("",) * 4, **fields):
         """Return the name of the merged model's file."""
-        name = f"{importance}-{name}"
-        case = {"spec": "spec", "base": base, "algorithm_version": NEWEST_ALGORITHM_VERSION, **fields}
+        name = f"{prefix}-{name}"
+        case = {
+            "spec": f"{prefix}-spec",
+            "base": base,
+            "algorithm_version": NEWEST_ALGORITHM_VERSION,
+            **fields,
+        }
         case["updates"] = [f"{name}-{index}" for index in range(4)]
-        for file_name, version, prefix in zip(case["updates"], versions, frozen_prefixes, strict=True):
+        for file_name, version, frozen_prefix in zip(case["updates"], versions, frozen_prefixes, strict=True):
             base_path = base and directory / (base if version else case["old_base"])
-            update = train_update(importance, base_path, version, prefix)
-            if prefix:
+            update = train_update(importance, head_kind, base_path, version, frozen_prefix)
+            if frozen_prefix:
                 digest = hashlib.sha256(base_path.read_bytes()).hexdigest()
                 update = fedmerge.Update(update.arrays, update.sample_count, version, digest)
                 update = update.omit_unchanged_tensors(spec, base_path)
@@ -92,11 +90,10 @@ def write_cases(directory, importance):
     first = add_case("independent", None, versions=(0,) * 4)
     second = add_case("shared", first)
     add_case("late", second, versions=(0, 1, 1, 1), old_base=first)
-    add_case("omitted-by-all", second, frozen_prefixes=("3.",) * 4)
-    add_case("omitted-by-most", second, frozen_prefixes=("0.", "0.", "0.", ""))
-    add_case("restored-classes", add_case("retired-classes", second, spec="retiring-spec"))
-    if get_algorithm(NEWEST_ALGORITHM_VERSION).blinds_repeated_merges:
-        add_case("noise", second, noise_variance=2.0)
+    if head_kind == "linear":
+        add_case("omitted-by-all", second, frozen_prefixes=("3.",) * 4)
+        add_case("omitted-by-most", second, frozen_prefixes=("0.", "0.", "0.", ""))
+    add_case("restored-classes", add_case("retired-classes", second, spec=f"{prefix}-retiring-spec"))
     return cases
 
 
@@ -104,7 +101,9 @@ if __name__ == "__main__":
     torch.manual_seed(0)
     with tempfile.TemporaryDirectory() as directory_name:
         root = Path(directory_name)
-        all_cases = write_cases(root, "diagonal") | write_cases(root, "kronecker")
+        all_cases = write_simulated_cases(root)
+        for variant in _VARIANTS:
+            all_cases |= write_cases(root, *variant)
         (root / "cases.json").write_text(json.dumps(all_cases))
         archive_path = ARCHIVE_DIRECTORY / f"merges-algorithm-{NEWEST_ALGORITHM_VERSION}.tar.xz"
         with tarfile.open(archive_path, "x:xz") as archive:
