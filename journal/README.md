@@ -150,6 +150,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [The accuracy benchmark](design/accuracy-benchmark.md)
 - [Realistic tasks and fair baselines](design/fair-baselines.md)
 - [Data-rich tasks, and a peer with a refitted classifier](design/main-tasks.md)
+- [Image tasks that are hard to overfit](design/harder-image-tasks.md)
 - [The comparison with Flower](design/flower-comparison.md)
 - [Fault testing](design/fault-testing.md)
 - [A month in one test](design/scenario-test.md)

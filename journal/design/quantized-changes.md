@@ -46,5 +46,27 @@ change: it verifies the model's digest, and repairs any range from the model its
 | The same, one run on a loaded machine: to the last receipt; CPU time of the run | 2.1 s; 98 s | 0.9 s; 97 s |
 | The same, another run: the median download over loopback | 0.49 s | 0.61 s |
 
-Over loopback, decoding and a second file cost a download more than its bytes save, so the gain needs a real link. Not measured: the other accuracy tasks,
+Over loopback, decoding and a second file cost a download more than its bytes save, so the gain needs a real link. Not measured:
 a round of 30 ViT members, and the bases that nodes exchange in a realigned round. Flower's and JAX's members still upload exact weights.
+
+## Accuracy on more tasks
+
+Two runs that differ in one rounding diverge, by more than the limit of 0.2 point. So `benchmarks.quantized_changes` also merges each round's exact updates
+without quantisation, which isolates that round's loss. Figures are quantised less exact, in points.
+
+| Task, seed | Exchanges | One merge: the worst; the sum | Two runs: exchange 4; the last; the mean; the range |
+| --- | --- | --- | --- |
+| `product-images`, 100 | 12 | -0.03; -0.01 | +0.12; +0.15; -0.03; -0.34 to +0.15 |
+| `catalog-small`, 100 | 12 | -0.02; +0.03 | +0.05; +0.01; 0.00; -0.17 to +0.09 |
+| `shelf-resnet`, 100 | 12 | 0.00; +0.09 | +0.72; 0.00; -0.11; -0.78 to +0.72 |
+| `fashion-cnn`, 100 | 12 | -0.02; -0.08 | -0.16; -0.04; -0.27; -0.75 to +0.13 |
+| `fashion-cnn`, 101 | 12 | -0.02; -0.07 | 0.00; +0.01; -0.02; -0.19 to +0.11 |
+| `fashion-cnn`, 102 | 12 | -0.02; -0.04 | +0.76; +0.19; -0.07; -1.65 to +1.25 |
+| `fine-grained-resnet`, 100 | 3 | 0.00; +0.17 | |
+| `absent-members`, 100 | 3 | 0.00; +0.04 | |
+
+**Decision.** The default stays. No merge lost more than 0.03, and no run ended more than 0.04 lower. Single exchanges differ by more, in both directions. The mean over
+all exchanges is slightly negative in five of six pairs, and -0.08 overall, which these runs cannot tell from noise. Seeds of `fashion-cnn` end between 79.8 and 83.9.
+
+In the last exchange, 69 to 99% of an update's elements were quantised, and 63 to 99% of a version's. In the first rounds of a small network it is far less,
+because the change exceeds half of the norm. `shelf-vit` and `small-images-vit` have no tensor that is large enough. The other tasks, including every pretrained transformer, are not measured.
