@@ -1,9 +1,19 @@
 # The reproductions of earlier bugs, and the changed tests
 
-169 scripts reproduce the cluster bugs of e9feae8 and 0314fa8 through public interfaces. On commit e04062f, 150 passed.
-This check was made without writing any of the code between 0314fa8 and that commit.
+216 scripts reproduce the bugs of b3f9f77, e9feae8 and 0314fa8 through public interfaces.
 
-## A fault of the product
+| Commit | Scripts | Pass | No longer fit | Fault of the product | Other |
+| --- | --- | --- | --- | --- | --- |
+| e04062f | 169 of the cluster | 150 | 17 | 2 | |
+| 11aef016 | 215, without Flower's | 193 | 20 | 1 | One was killed by SIGKILL, for an unknown reason, and passed when it was repeated. |
+| 5ecd0612 | 216 | 196 | 19 | 0 | `catalog_slows_forward_passes` measured a CPU ratio of 2.7 against a limit of 2. Seven other measurements gave 0.9 to 1.4. |
+
+The check of e04062f, which the last two sections describe, was made without writing any of the code between 0314fa8 and that commit.
+
+## Faults of the product
+
+`catalog_file_memory` ended in a `MemoryError` on 11aef016. The limit of a class file had grown to 128 MiB, and the parser held all its lines.
+It now stops at the line at which no column can fit a catalog.
 
 `force_quorum_after_crash_diverges` and `stale_slot_reports_false_commit` force a quorum while the other nodes are down, and then
 upload over plain HTTP. They got `repeated_merge`, although the late logs had shown that no version was lost.
@@ -23,25 +33,29 @@ After a rollback the header stays necessary: only the member can add noise witho
 | Script | Why it fails | Test of the same trigger |
 | --- | --- | --- |
 | `stale_voter_list_loses_receipt` | An operator's request without an id gets 428. Adapted. | `test_logs_from_before_a_growth_wait_for_the_added_voter`, `tests/cluster/test_admission_histories.py` |
-| `no_coordinator_silent_after_restart` | The same. With an id, the only full node answers `commit_log_unavailable`. Adapted. | `test_lease_of_a_live_node_that_is_not_eligible_is_no_coordinator` |
+| `no_coordinator_silent_after_restart` | The same. With an id, the only full node answers `commit_log_unavailable`. Adapted on e04062f only. | `test_lease_of_a_live_node_that_is_not_eligible_is_no_coordinator` |
 | `backup_before_upgrade_has_no_hold` | The new SDK prunes on nodes of b3f9f77. Adapted to that release's command. | `test_backup_of_storage_format_1_fails_only_after_a_deletion` |
 | `replaced_nodes_hide_lost_input` | An upload's three holders are most of the five voters. Adapted to two replicas. | `test_object_stays_lost_when_new_nodes_reuse_the_names_of_its_holders` |
-| `repair_after_complete` | A deletion waits for `confirm-erased`. With it, four attempts left no replica; the fifth exceeded the runner's timeout. | `test_no_write_outlives_the_deletion_of_its_object` |
+| `repair_after_complete` | A deletion waits for `confirm-erased`. Adapted, with two attempts instead of five. | `test_no_write_outlives_the_deletion_of_its_object` |
 | `second_restore_reuses_version_numbers` | The logs keep version 151, so the restore skips nothing. | `test_restore_skips_logged_version_numbers_that_are_ahead_of_the_clock` |
-| `lost_response_discards_credentials` | It drops the response that has the request id, so nothing commits. | `test_repeated_call_after_a_lost_response_returns_valid_credentials` |
+| `lost_response_discards_credentials` | It drops the response that has the request id, so nothing commits. Adapted. | `test_repeated_call_after_a_lost_response_returns_valid_credentials` |
 | `graceful_restarts_drop_carried_updates` | Only its carried update is missing; no restart counted as a crash. | `test_rolling_restart_delays_no_merge_and_fails_no_replay` |
 | `partial_partition_coordinator` | The same; the round published after 17 s. | `test_coordinator_that_is_cut_off_from_an_old_base_resigns` |
 | `prune_then_withdrawal` | The same. | `test_round_publishes_after_a_rollback_to_a_version_whose_inputs_are_deleted` |
-| `carried_update_rejected_by_norm` | The same; no upload was rejected. | `test_merge_gets_a_late_update_with_its_own_base_and_no_earlier_update` |
-| `objective_is_not_the_published_models` | It computes algorithm 3's J, on which the model scores 1.79 times the minimum. [J now includes the extrapolation](../design/auditable-objective.md). | `test_every_reported_objective_is_that_of_the_manual` |
+| `carried_update_rejected_by_norm` | The same. Adapted to an update that arrives four rounds late; it is included, with a weight factor of 1/8. | `test_a_late_input_may_have_the_large_features_of_its_own_base`, `test_a_late_input_is_compared_with_its_own_base` |
+| `objective_is_not_the_published_models` | It computes algorithm 3's J, on which the model scored 1.79 times the minimum on e04062f. [J now includes the extrapolation](../design/auditable-objective.md). | `test_every_reported_objective_is_that_of_the_manual` |
 | `frozen_weight_bias_objective` | Each bias element has one contributor and keeps the base's value. J reads the inputs that way, and is 0; on the uploaded values it is 18.9 against 3.3. | `test_row_that_one_member_changed_keeps_the_base_and_affects_nothing` |
-| `gloo_group_uses_loopback` | It lacks `sharding=`. | `test_ranks_on_several_machines_do_not_wait_on_loopback_addresses` |
-| `trainer_soft_labels_shrink_loss` | It reads a page of the manual that has moved. | `test_trainer_gets_the_mean_loss_with_gradient_accumulation` |
+| `gloo_group_uses_loopback` | It lacks `sharding=`. Adapted. | `test_ranks_on_several_machines_do_not_wait_on_loopback_addresses` |
+| `ddp_iterable_uses_rank0_shards` | The same. Adapted. | `test_update_counts_each_sample_of_two_ranks_once` |
+| `withdrawn_round_differencing` | It reads 8-bit changes as weights, and expects the classifier in the mean step. Adapted. | `test_no_combination_of_downloads_reveals_more_than_a_merge_of_three` |
+| `trainer_soft_labels_shrink_loss` | It reads a page of the manual that has moved. Adapted. | `test_trainer_gets_the_mean_loss_with_gradient_accumulation` |
 
-`backup_hold_replaced_by_same_path` and `recreated_federation_after_restore` failed too. They assume that a restore ignores the
-commit logs. `tests/recovery/test_copied_disks.py` runs both triggers with and without the logs.
+`backup_hold_replaced_by_same_path` and `recreated_federation_after_restore` fail too. They assume that a restore ignores the
+commit logs. `tests/recovery/test_copied_disks.py` runs both triggers with and without the logs. `restore_with_running_non_voter`
+assumes the same. It failed on 11aef016, and a copy fails if the latest model happens to survive on its fourth node. The logs then keep that
+version and the open round on all nodes, and an alert names the version's lost inputs. `test_non_voter_serves_only_the_recovered_metadata` covers it.
 
-Two scripts pass without reaching their trigger: `node_url_prevents_start` gets 428, and `lost_version_not_identified` destroys two of
+Two scripts pass without reaching their trigger: `node_url_prevents_start` gets 428 (adapted), and `lost_version_not_identified` destroys two of
 three replicas. `test_malformed_node_url_is_refused` and `test_lost_files_are_named_and_taken_back_from_copies` cover them.
 
 ## Tests that were deleted or loosened
