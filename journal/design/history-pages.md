@@ -12,7 +12,7 @@ Over 208 rounds, disks, etcd and memory may grow by 10% after round 50, apart fr
 | Delete old reports and audit entries | None | It loses confirmed data. |
 | Compress old entries into packs inside the store, behind the store's interface | About 0.6 kB, or 2 kB with an archive (estimated) | It keeps the store's durability, but is unbounded, and adds a guard to every commit of an upload. |
 | Move every old entry to objects, behind the store's interface | None | A commit and the archive's deletion of files would depend on a readable chunk. |
-| **Move to objects only what no round, recovery or erasure reads** | 0.48 kB, or 4.7 kB with an archive | Chosen. An unreadable page costs old reports, audit entries and the replay of its versions. |
+| **Move to objects only what no round, recovery or erasure reads** | 0.47 kB, or 4.7 kB with an archive | Chosen. An unreadable page costs old reports, audit entries and the replay of its versions. |
 
 Bytes of keys and values that 160 rounds of 8 members add, from round 48 to 208, which have the same distance to their last page:
 
@@ -44,7 +44,14 @@ Decisions within the chosen design:
 ## Memory
 
 etcd's live heap grew by 3% while its resident memory grew by 13%. Deleting the surplus manifests, receipts and catalogs and defragmenting
-left 9%, or 14% with an archive. So records explain little of it: the rest is memory that the Go runtime holds beyond its live heap.
+left 9% and 11% in two runs, or 14% with an archive. So records explain little of it, and **it still misses the goal**. In a third run, from
+59.1 to 68.1 MB, Go's own statistics gave these parts. No setting of the runtime was tried.
+
+| MB | Round 50 | Round 208 |
+| --- | --- | --- |
+| Allocated heap | 37.0 | 39.4 |
+| Free space within spans that are in use | 8.7 | 11.4 |
+| The runtime's metadata, which grows with the heap's largest size (83 and 139 MB) | 15.3 | 18.9 |
 
 A node grew from 328 to 369 MB, and from 322 to 378 MB with an archive. `tracemalloc`, object counts and `mallinfo2` from round 36 to 66 showed
 no leak of Python objects, and two causes:
@@ -54,7 +61,7 @@ no leak of Python objects, and two causes:
 | Each of 26 to 36 `malloc` arenas keeps the freed memory at its top, which `malloc_trim` does not release | Free bytes in the arenas rose from 57 to 77 MB, and from 69 to 90 MB | One arena |
 | The cache of 64 specs fills only in round 64 on a node that reads one spec a round | 28 more specs, about 7 MB | 16 specs |
 
-With both, a node has 294 MB in round 50. They were not measured apart. Rounds of 8 updates of 20 MB on 3 nodes, alternating, on a busy machine:
+With both, a node grows from 294 to 316 MB, and from 296 to 319 MB with an archive. They were not measured apart. Rounds of 8 updates of 20 MB on 3 nodes, alternating, on a busy machine:
 
 | | Before | After |
 | --- | --- | --- |
