@@ -138,6 +138,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [A task's reads as blocks](design/read-blocks.md)
 - [Polling in an idle cluster](design/idle-polling.md)
 - [Ingest: one event loop, threads or processes](design/ingest-concurrency.md)
+- [Where a full-size round spends its time](design/round-time.md)
 - [What limits a round's uploads and downloads](design/transfer-limits.md)
 - [A burst of 1,000 small uploads](design/small-uploads.md)
 - [Long histories, many tensors and cold starts](design/edge-workloads.md)

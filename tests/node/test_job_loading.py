@@ -9,7 +9,7 @@ import pytest
 
 from fedmerge import create_mlp_spec
 from fedmerge.concurrency import cancel_tasks
-from fedmerge.formats.digest import UpdateDescriptor
+from fedmerge.formats.digest import DescriptorSummary
 from fedmerge.membership.peers import PeerClient
 from fedmerge.metadata.batching import BatchingStore
 from fedmerge.node.context import NodeContext
@@ -46,7 +46,7 @@ async def test_one_descriptor_is_decoded_per_loop_iteration(start_cluster, tmp_p
         version = merge_requests.select_algorithm_version([])
         request = await merge_requests.create_request(repository, record, uploads, version)
         monkeypatch.setattr(
-            UpdateDescriptor, "decode_stored", partial(count_decode, UpdateDescriptor.decode_stored)
+            DescriptorSummary, "decode_stored", partial(count_decode, DescriptorSummary.decode_stored)
         )
         counter = asyncio.create_task(count_iterations())
         job = await load_job(node, record.name, request)
