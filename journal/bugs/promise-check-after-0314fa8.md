@@ -6,7 +6,7 @@ one, and aimed faults at it. `scripts/check-promises DIRECTORY SEED` repeats the
 
 ## Runs
 
-**The check is incomplete on ceac974b, and does not cover later commits.** All runs shared 32 cores with other jobs, at a load average of 100 to 280.
+The last row is the complete check, after the last fix. All runs shared 32 cores with other jobs, at a load average of 50 to 280.
 
 | Commit | Runs | Result |
 | --- | --- | --- |
@@ -14,8 +14,7 @@ one, and aimed faults at it. `scripts/check-promises DIRECTORY SEED` repeats the
 | 5ecd0612 | `changes` with `kill_coordinator`, `flipped_coordinator_results`, `lost_metadata` and `pause_coordinator`; the scripts for lost files and for waits | No violation |
 | ceac974b | `changes` with 8 faults, `pages` with 2, `test_outages.py`, `test_proxies.py`, `test_heartbeats.py` and `tests/archive/test_history.py` | No violation |
 | ceac974b | All five `matrix` jobs, `changes` with `destroyed_zone`, and the destruction in `test_zones.py` | **No result.** 15 clusters got about 6 cores, and these timed out while they started or waited for their phases. |
-
-The fault `destroyed_zone` has no complete run, and the script's duration on idle cores is not measured.
+| b35b6fb1 | All 15 jobs of the script with seed 7, eight at a time, in about 12 minutes. `matrix` had 300 rounds, 1,733 receipts, 1,465 quantised updates and 116,507 events. | No violation |
 
 ## Promises
 
