@@ -70,7 +70,7 @@ def test_large_classifier_is_averaged_in_blocks(importance):
     )
 
 
-@pytest.mark.parametrize("algorithm_version", [2, 3, 4])
+@pytest.mark.parametrize("algorithm_version", [2, 3, 4, 5])
 def test_member_with_few_classes_and_permuted_units_is_aligned(importance, algorithm_version):
     names = create_class_names(400)
     spec = create_mlp_spec((6, 12, len(names)), class_names=names)

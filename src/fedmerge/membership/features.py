@@ -9,7 +9,8 @@ from fedmerge.errors import ConflictError
 from fedmerge.membership.records import NodeRecord
 
 # A release increments it for such behaviour. Nodes without the field, up to commit 0314fa8, have version 0.
-FEATURE_VERSION = 1
+# Release 0.4.0 has version 1.
+FEATURE_VERSION = 2
 
 _ALGORITHMS_OF_FEATURE_VERSION_0 = (1, 2, 3)
 

@@ -11,7 +11,7 @@ from fedmerge.errors import ConflictError
 from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import find_omitted_names, find_quantized_names
-from fedmerge.merge import algorithm_4
+from fedmerge.merge import algorithm_5
 from fedmerge.merge.classifier.heads import build_with_linear_head, drop_unused_statistics
 from fedmerge.merge.fusion import fuse_tiny_tasks
 from fedmerge.merge.graph import MergePlan, TaskGraph
@@ -20,6 +20,7 @@ from fedmerge.merge.quantized_inputs import decode_quantized_inputs
 from fedmerge.merge.released import builder as released_builder
 from fedmerge.merge.released import memory as released_memory
 from fedmerge.merge.released.algorithm_3 import Algorithm3Rules
+from fedmerge.merge.released.algorithm_4.rules import Algorithm4Rules
 from fedmerge.merge.released.algorithms_1_2.algorithm_1 import Algorithm1Rules
 from fedmerge.merge.released.algorithms_1_2.algorithm_2 import Algorithm2Rules
 from fedmerge.merge.rules import MergeRules
@@ -66,6 +67,18 @@ class Algorithm:
         return MemoryEstimate(*released_memory.estimate_guarded_merge(spec, importance, input_count, costs))
 
 
+_ALGORITHM_5 = Algorithm(
+    5,
+    MergeRules(),
+    algorithm_5.build_graph,
+    accepts_old_bases=True,
+    accepts_quantized_updates=True,
+    scores_models=True,
+    sorts_by_order_digest=True,
+    retires_classes=True,
+    accepts_reduced_updates=True,
+)
+
 ALGORITHMS = {
     algorithm.version: algorithm
     for algorithm in (
@@ -79,17 +92,8 @@ ALGORITHMS = {
             retires_classes=True,
             accepts_reduced_updates=True,
         ),
-        Algorithm(
-            4,
-            MergeRules(),
-            algorithm_4.build_graph,
-            accepts_old_bases=True,
-            accepts_quantized_updates=True,
-            scores_models=True,
-            sorts_by_order_digest=True,
-            retires_classes=True,
-            accepts_reduced_updates=True,
-        ),
+        replace(_ALGORITHM_5, version=4, rules=Algorithm4Rules()),
+        _ALGORITHM_5,
     )
 }
 

@@ -1,4 +1,4 @@
-"""The parameters of algorithm 4, by stage."""
+"""The parameters of the newest algorithm, by stage. ``released.algorithm_4`` overrides what differs."""
 
 from dataclasses import dataclass, field
 

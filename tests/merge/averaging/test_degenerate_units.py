@@ -103,7 +103,7 @@ def test_nearly_constant_layer_inputs_do_not_enlarge_the_rows(variance):
     assert np.abs(weight).max() < 2 * np.abs(stack_arrays(members, "weight/weight")).max()
 
 
-@pytest.mark.parametrize("algorithm_version", [1, 2, 3, 4])
+@pytest.mark.parametrize("algorithm_version", [1, 2, 3, 4, 5])
 @pytest.mark.parametrize("importance", ["diagonal", "kronecker"])
 @pytest.mark.parametrize("has_bias", [True, False])
 @pytest.mark.parametrize("has_base", [True, False])

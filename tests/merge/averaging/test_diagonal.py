@@ -143,6 +143,6 @@ def test_inputs_that_correct_their_drift_are_averaged_with_a_larger_damping(corr
     base = {name: stack_arrays(members, f"weight/{name}").mean(axis=0).astype(np.float32) for name in names}
     for member in members[:corrected_count]:
         member[DRIFT_CORRECTED_KEY] = np.array(True)
-    result = merge_members(spec, members, [100] * 3, base, algorithm_version=4)
+    result = merge_members(spec, members, [100] * 3, base)
     expected, _ = compute_reference(members, names, np.full(3, 1 / 3), damping)
     np.testing.assert_allclose(flatten_tensors(result, names), expected, atol=1e-6)

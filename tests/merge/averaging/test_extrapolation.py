@@ -26,7 +26,7 @@ def create_round(spec, importance="kronecker"):
 
 
 def merge_with_base(spec, members, base, sample_count=10_000):
-    return merge_members(spec, members, [sample_count] * 3, base, algorithm_version=4).tensors
+    return merge_members(spec, members, [sample_count] * 3, base).tensors
 
 
 def extrapolate_weight(weight, base_weight, moment, factor=1.0):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedmerge import Update
-from fedmerge.merge.algorithm_4 import build_graph
+from fedmerge.merge.algorithm_5 import build_graph
 from fedmerge.merge.algorithms import get_algorithm
 from fedmerge.merge.api import create_merge_result, prepare_merge
 from fedmerge.merge.local_executor import run_task_graph

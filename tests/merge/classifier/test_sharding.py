@@ -34,7 +34,7 @@ def enable_sharding(monkeypatch):
         monkeypatch.setattr(blocks, "MAX_UNSHARDED_CLASS_COUNT", 0)
         monkeypatch.setattr(blocks, "MAX_BLOCK_CLASS_COUNT", block_class_count)
         rules = MergeRules(classifier_parameters=ClassifierParameters(**parameters))
-        monkeypatch.setitem(algorithms.ALGORITHMS, 4, replace(algorithms.ALGORITHMS[4], rules=rules))
+        monkeypatch.setitem(algorithms.ALGORITHMS, 5, replace(algorithms.ALGORITHMS[5], rules=rules))
 
     return lower_limits
 

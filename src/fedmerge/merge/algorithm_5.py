@@ -1,4 +1,4 @@
-"""Algorithm 4. docs/internals/merge-method.md has its formulas.
+"""Algorithm 5. docs/internals/merge-method.md has its formulas.
 
 1. ``alignment`` matches every input's hidden units to the base's, or to those of the other inputs.
 2. ``outliers`` gives each input a weight factor.
@@ -8,6 +8,7 @@
 5. ``guard`` scores the proposals as they would be published, and selects the best.
 
 ``builder`` arranges these steps as tasks, and this module adds the views through which they read.
+Algorithm 4 has the same graph, with other ``MergeRules``.
 """
 
 from dataclasses import replace
