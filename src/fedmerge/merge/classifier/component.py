@@ -93,7 +93,8 @@ def create_classifier_term(
             ClassSubset.from_catalog(inputs.plan.spec.class_count),
             read_catalog_rows(inputs, layer),
         )
-        tensors, refitted, classes = merge_classifier(inputs, layer, pooled, rows, subset, parameters)
+        merge = parameters.merge_classifier or merge_classifier
+        tensors, refitted, classes = merge(inputs, layer, pooled, rows, subset, parameters)
     elif inputs.plan.has_base or not (groups := group_statistics(inputs, layer, parameters)):
         return AveragedComponent(hide_rare_changes(inputs, component.tensor_names), component), {}
     elif len(measured := read_measured_inputs(inputs, groups[0])) == len(groups[0]):

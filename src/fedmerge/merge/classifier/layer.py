@@ -159,9 +159,7 @@ def correct_classifier(
     discriminant = compute_discriminant(
         classes, pairs, weight, lambda _: pairs.measure_margin(weight).deviation, parameters
     )
-    tensors = _create_tensors(
-        inputs, classes, discriminant, merged[str(layer.weight)], bias_scale, parameters
-    )
+    tensors = create_tensors(inputs, classes, discriminant, merged[str(layer.weight)], bias_scale, parameters)
     return {
         name: ((array.astype(np.float64) + merged[name]) / 2).astype(array.dtype)
         for name, array in tensors.items()
@@ -188,7 +186,7 @@ def fit_first_classifier(
     scale = compute_training_scale(discriminant[0], features, features, inputs, parameters)
     apply_training_scale(inputs.plan, discriminant, scale, weight, shared, parameters)
     _, bias_scale = read_bias_scales(inputs)
-    return _create_tensors(inputs, classes, discriminant, averaged_weight, bias_scale, parameters), classes
+    return create_tensors(inputs, classes, discriminant, averaged_weight, bias_scale, parameters), classes
 
 
 def _estimate_without_base(
@@ -271,7 +269,7 @@ def merge_classifier(
     refitted: Arrays = {}
     if pooled.move is not None:
         discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
-        refitted = _create_tensors(inputs, classes, discriminant, trained_weight, base_bias_scale, parameters)
+        refitted = create_tensors(inputs, classes, discriminant, trained_weight, base_bias_scale, parameters)
         error = estimate_absence_error(pooled.unexplained_variance, classes, parameters)
         classes = add_errors(error * is_absent[neighborhoods.missing_classes], parameters)
         classes = move_classes(classes, pooled.move, neighborhoods)
@@ -285,14 +283,14 @@ def merge_classifier(
     # Only the norms of these samples are needed below, and the plain mean is another matrix (C, D).
     base_weight = sample_evenly(base_weight, parameters.small_sample_size).copy()
     trained_weight = sample_evenly(trained_weight, parameters.large_sample_size).copy()
-    read_mean = partial(_read_mean_head, inputs, layer, rows)
+    read_mean = partial(read_mean_head, inputs, layer, rows)
     lower_missing_biases(discriminant, read_mean, classes, is_encoded, parameters)
     scale = shared.get_float(
         lambda: compute_training_scale(discriminant[0], base_features, features, inputs, parameters)
     )
     tensors = apply_training_scale(inputs.plan, discriminant, scale, base_weight, shared, parameters)
     return (
-        tensors | _create_tensors(inputs, classes, discriminant, trained_weight, bias_scale, parameters),
+        tensors | create_tensors(inputs, classes, discriminant, trained_weight, bias_scale, parameters),
         refitted,
         classes,
     )
@@ -306,7 +304,7 @@ def _convert_to_head(inputs: AlignedInputs, layer: LayerSpec, tensors: Arrays) -
     return weight, read_bias_scales(inputs)[1] * tensors[layer.bias].astype(np.float64)
 
 
-def _read_mean_head(inputs: AlignedInputs, layer: LayerSpec, rows: ClassifierRows) -> Head:
+def read_mean_head(inputs: AlignedInputs, layer: LayerSpec, rows: ClassifierRows) -> Head:
     """Return the plain mean of the inputs' heads with the step 1."""
 
     def remove_step(name: str, array: Array, block: slice) -> Array:
@@ -334,7 +332,7 @@ def read_bias_scales(inputs: AlignedInputs) -> tuple[float, float]:
     return base_scale or 1.0, scale or 1.0
 
 
-def _create_tensors(
+def create_tensors(
     inputs: AlignedInputs,
     classes: GaussianClasses,
     discriminant: tuple[Array, Array],

@@ -1,10 +1,15 @@
 """The constants of the classifier. docs/internals/merge-method.md has the formulas in which they appear."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any
 
 
 @dataclass(frozen=True)
 class ClassifierParameters:
+    merge_classifier: Callable[..., Any] | None = None
+    """A released algorithm's replacement of the function with this name."""
+
     max_sample_count: float = 64.0
     """One input's mean of a class counts as at most so many samples."""
     offset_ridge: float = 4.0

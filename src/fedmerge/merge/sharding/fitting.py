@@ -97,7 +97,7 @@ def _merge_subset(
         decode_statistics(coordinates, gathered, row_count),
         ClassifierRows(read_base, add_changes, read_mean),
     )
-    return merge_classifier(inputs, layer, pooled, rows, subset, parameters)
+    return (parameters.merge_classifier or merge_classifier)(inputs, layer, pooled, rows, subset, parameters)
 
 
 def fit_sample(
