@@ -96,8 +96,9 @@ def test_expired_operator_is_refused_and_logged_until_an_admin_adds_it_again(sta
     wait_until(lambda: list_logged_events() == ["authentication_failed", "authorization_failed"], "the log")
 
 
-def test_no_operator_and_no_archive_is_added_while_a_node_has_an_earlier_release(start_cluster, tmp_path):
+def test_no_new_feature_is_used_while_a_node_has_an_earlier_release(start_cluster, tmp_path):
     cluster = start_cluster()
+    operator = Federation(cluster, tmp_path).operator
     cluster.kill("node-3")
 
     async def downgrade_record():
@@ -106,6 +107,9 @@ def test_no_operator_and_no_archive_is_added_while_a_node_has_an_earlier_release
             await store.commit([], build_record_writes(record))
 
     asyncio.run(downgrade_record())
+    for options in ({"training_config": {"epochs": 2}}, {"keep_inputs": 2}):  # Before a periodic refresh.
+        with pytest.raises(ConflictError, match=r"(?s)node-3.*upgrade_incomplete"):
+            operator.change_federation(**options)
     command = ("operator", "add", "ana", "--role", "viewer", "--output-dir", tmp_path, "--config")
     assert_command_fails("upgrade_incomplete", "node-3", *command, cluster.operator_config_path)
     archive_command = ("cluster", "archive", "configure", (tmp_path / "archive").as_uri(), "--config")

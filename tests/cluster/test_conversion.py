@@ -7,7 +7,8 @@ import sys
 import pytest
 
 from fedmerge import Client, NotFoundError, OperatorClient
-from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME, STORAGE_FORMAT_VERSION
+from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME
+from fedmerge.metadata.keys import FEATURE_2_MARKER
 from fedmerge.metadata.store import Delete, Put
 from fedmerge.rounds.keys import FederationKeys
 from tests.end_to_end.test_deletion import list_stored_ids
@@ -112,4 +113,4 @@ def test_upgraded_node_waits_for_older_nodes_and_a_conversion_resumes_after_a_cr
     earlier.command = command
     asyncio.run(exchange_marker(b"1-to-2" if marker == b"1" else None))
     cluster.restart(*cluster.nodes)
-    assert int(asyncio.run(exchange_marker())) == STORAGE_FORMAT_VERSION
+    assert asyncio.run(exchange_marker()) in (b"2", FEATURE_2_MARKER)

@@ -12,7 +12,7 @@ from tests.support.federations import start_federation
 from tests.support.restores import delete_commit_logs, delete_metadata, run_cluster_command
 from tests.support.waiting import wait_until
 
-PREVIOUS_VERSION = NEWEST_ALGORITHM_VERSION - 1
+PREVIOUS_VERSION = 3  # The last algorithm that adds noise to a repeated merge.
 
 
 async def write_previous_version(config):

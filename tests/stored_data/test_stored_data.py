@@ -22,7 +22,7 @@ from tests.stored_data.write_archive import ARCHIVE_DIRECTORY, NODE_COUNT, creat
 from tests.support.cluster import FaultCluster
 from tests.support.commands import run_json_command
 from tests.support.restores import delete_metadata, run_cluster_command
-from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.glob("storage-*.tar.xz"))
 SEALED_ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.glob("sealed-*.tar.xz"))
@@ -194,12 +194,17 @@ def test_node_refuses_the_storage_format_of_a_later_release(start_cluster, sourc
     cluster, marker = start_cluster(node_count=2), str(STORAGE_FORMAT_VERSION + 1).encode()
     config = cluster.nodes["node-1"].config
 
+    async def read_store_marker():
+        async with config.create_store() as store:
+            return (await store.get(FORMAT_MARKER_NAME)).value
+
     async def replace_store_marker():
         async with config.create_store() as store:
-            assert int((await store.get(FORMAT_MARKER_NAME)).value) == STORAGE_FORMAT_VERSION
             await store.commit([], [Put(FORMAT_MARKER_NAME, marker)])
 
     if source == "metadata store":
+        # The earlier releases accept only 1, 1-to-2 and 2.
+        wait_until(lambda: asyncio.run(read_store_marker()) == b"2-feature-2", "their exclusion")
         asyncio.run(replace_store_marker())
     else:
         path = config.data_directory / FORMAT_MARKER_NAME

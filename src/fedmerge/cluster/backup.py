@@ -4,11 +4,11 @@ import time
 from pathlib import Path
 
 from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY, read_snapshot
-from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.files import write_file_durably
 from fedmerge.formats.output_paths import check_output_path
 from fedmerge.metadata.backup_file import decode_backup, encode_backup
+from fedmerge.metadata.keys import FORMAT_MARKER_NAME
 from fedmerge.metadata.snapshots import Snapshot
 from fedmerge.metadata.store import Delete, MetadataStore
 from fedmerge.node.commit_log.peers import get_log_directory, read_intact_log

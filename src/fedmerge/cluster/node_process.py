@@ -22,11 +22,12 @@ from fedmerge.cluster.locking import lock_directory
 from fedmerge.cluster.logs import configure_logging
 from fedmerge.cluster.recovery.collection import serve_log
 from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY
-from fedmerge.cluster.storage_format import FORMAT_MARKER_NAME, check_directory_format, ensure_formats
+from fedmerge.cluster.storage_format import check_directory_format, ensure_formats
 from fedmerge.errors import UnavailableError
 from fedmerge.membership.disk import load_disk_id
 from fedmerge.membership.records import NodeRetiredError, check_not_retired
 from fedmerge.metadata.commit_log import delete_log
+from fedmerge.metadata.keys import FORMAT_MARKER_NAME
 from fedmerge.node.commit_log.peers import get_log_directory
 from fedmerge.node.config import EtcdConfig, NodeConfig
 from fedmerge.storage.volumes import require_volume

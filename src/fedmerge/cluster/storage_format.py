@@ -17,15 +17,15 @@ from fedmerge.formats.files import write_file_durably
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord, read_node_records
 from fedmerge.membership.view import HEARTBEAT_PATH
-from fedmerge.metadata.keys import LEASE_PATH, STORAGE_FORMAT_VERSION
+from fedmerge.metadata.keys import FEATURE_2_MARKER, FORMAT_MARKER_NAME, LEASE_PATH, STORAGE_FORMAT_VERSION
 from fedmerge.metadata.store import KeyUnchanged, MetadataStore, Put
 from fedmerge.node.config import NodeConfig
 from fedmerge.rounds.repository import Repository
 
-FORMAT_MARKER_NAME = "format-version"
 _MARKER = str(STORAGE_FORMAT_VERSION).encode()
 _FIRST_MARKER = b"1"
 _CONVERSION_MARKER = b"1-to-2"
+_CURRENT_MARKERS = (_MARKER, FEATURE_2_MARKER)
 _PROBE_TIMEOUT_SECONDS = 2.0
 # That commit is the oldest release beside which this one serves.
 _ALGORITHM_OF_COMMIT_0314FA8 = 3
@@ -48,7 +48,7 @@ async def ensure_formats(store: MetadataStore, config: NodeConfig) -> None:
     if entry := await store.get(FORMAT_MARKER_NAME):
         _check_marker(entry.value, "The metadata store")
         await _check_nodes_stopped(store, config)
-    while (entry := await store.get(FORMAT_MARKER_NAME)) is None or entry.value != _MARKER:
+    while (entry := await store.get(FORMAT_MARKER_NAME)) is None or entry.value not in _CURRENT_MARKERS:
         guard = KeyUnchanged(FORMAT_MARKER_NAME, entry.revision if entry else 0)
         if entry is not None:
             _check_marker(entry.value, "The metadata store")
@@ -64,7 +64,7 @@ async def ensure_formats(store: MetadataStore, config: NodeConfig) -> None:
 
 
 def _check_marker(marker: bytes, source: str) -> None:
-    if marker not in (_FIRST_MARKER, _CONVERSION_MARKER, _MARKER):
+    if marker not in (_FIRST_MARKER, _CONVERSION_MARKER, *_CURRENT_MARKERS):
         raise ConflictError(
             "unsupported_storage_format",
             f"{source} has storage format version {marker.decode(errors='replace')!r:.40}; this release "

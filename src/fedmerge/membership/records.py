@@ -6,7 +6,17 @@ from typing import Literal, Self
 
 from fedmerge.errors import ConflictError
 from fedmerge.formats.schema import StoredRecord
-from fedmerge.metadata.store import Delete, Guard, Listing, MetadataStore, Put, ValueEquals, Write
+from fedmerge.metadata.store import (
+    Delete,
+    Guard,
+    Listing,
+    MetadataStore,
+    PrefixUnchanged,
+    Put,
+    ValueEquals,
+    Write,
+)
+from fedmerge.metadata.transactions import StoreTransaction
 
 NODE_PREFIX = "nodes/"
 # Holds a node's disk id exactly while the node is active, so that one comparison checks both.
@@ -152,6 +162,13 @@ def list_retired_urls(nodes: Sequence[NodeRecord]) -> set[str]:
 
 async def read_node_records(store: MetadataStore) -> list[NodeRecord]:
     return decode_records(await store.list_prefix(NODE_PREFIX))
+
+
+async def read_guarded_records(store: MetadataStore, transaction: StoreTransaction) -> list[NodeRecord]:
+    """Return the node records, and let ``transaction`` commit only while they are unchanged."""
+    listing = await store.list_prefix(NODE_PREFIX)
+    transaction.include_operations([PrefixUnchanged(NODE_PREFIX, listing.revision)], [])
+    return decode_records(listing)
 
 
 async def check_not_retired(store: MetadataStore, name: str, serial: str) -> None:

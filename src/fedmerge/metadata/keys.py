@@ -11,6 +11,9 @@ from fedmerge.protocol.operator_messages import AuditEntry
 Record = TypeVar("Record", bound=Schema)
 
 STORAGE_FORMAT_VERSION = 2
+FORMAT_MARKER_NAME = "format-version"
+FEATURE_2_MARKER = b"2-feature-2"
+"""The store's format marker once it can hold data of feature version 2. No earlier release starts with it."""
 
 LEASE_PATH = "coordinator"
 AUDIT_PREFIX = "audit/"

@@ -4,8 +4,10 @@ import logging
 from collections.abc import Awaitable, Callable
 
 from fedmerge.formats.schema import StoredRecord
-from fedmerge.membership.features import get_feature_version
-from fedmerge.metadata.keys import Key
+from fedmerge.membership.features import get_feature_version, require_upgraded
+from fedmerge.membership.records import read_guarded_records
+from fedmerge.metadata.keys import FEATURE_2_MARKER, FORMAT_MARKER_NAME, STORAGE_FORMAT_VERSION, Key
+from fedmerge.metadata.store import Put
 from fedmerge.node.context import NodeContext
 from fedmerge.rounds.repository import Transaction
 
@@ -14,7 +16,23 @@ logger = logging.getLogger(__name__)
 Migration = Callable[[NodeContext], Awaitable[None]]
 """It runs beside requests, and can be repeated after an interruption. Readers accept the data before it."""
 
-MIGRATIONS: dict[int, Migration] = {1: lambda node: node.specs.reduce_earlier_specs()}
+
+async def _exclude_earlier_releases(node: NodeContext) -> None:
+    """An earlier release would drop the fields and misread the records that it does not know."""
+
+    async def write_marker(transaction: Transaction) -> None:
+        require_upgraded(await read_guarded_records(node.repository.store, transaction), "its data", 2)
+        entry = await transaction.read_entry(FORMAT_MARKER_NAME)
+        if entry and entry.value == str(STORAGE_FORMAT_VERSION).encode():
+            transaction.include_operations([], [Put(FORMAT_MARKER_NAME, FEATURE_2_MARKER)])
+
+    await node.repository.run_transaction(write_marker)
+
+
+MIGRATIONS: dict[int, Migration] = {
+    1: lambda node: node.specs.reduce_earlier_specs(),
+    2: _exclude_earlier_releases,
+}
 """By the feature version that permits each."""
 
 

@@ -29,7 +29,8 @@ _NO_CHUNKS = ChunkListing(frozenset())
 
 async def configure_archive(call: Call) -> None:
     settings, node = await call.read_document(ArchiveSettings), call.node
-    require_upgraded(node.membership.list_nodes(), "an archive")
+    await node.membership.refresh()
+    require_upgraded(node.membership.list_nodes(), "an archive")  # Before the archive is claimed.
     new_id = hashlib.sha256(repr(call.request_id).encode()).hexdigest()[:32]  # The same in every attempt.
     with closing(Archive(settings)) as archive:
         try:
@@ -43,6 +44,7 @@ async def configure_archive(call: Call) -> None:
             raise InvalidInputError("invalid_archive", f"Node {node.config.name}: {error.message}") from None
 
     async def write_record(transaction: Transaction) -> None:
+        await call.require_upgraded(transaction, "an archive")
         previous = await transaction.read_record(ARCHIVE_KEY)
         if previous and (previous.archive_id != identity.archive_id or _is_moved(previous, settings)):
             transaction.include_operations([await _require_unneeded(node, previous, copied)], [])

@@ -21,6 +21,8 @@ from fedmerge.errors import (
     UnavailableError,
 )
 from fedmerge.formats.schema import Schema
+from fedmerge.membership.features import require_upgraded
+from fedmerge.membership.records import read_guarded_records
 from fedmerge.metadata import request_log
 from fedmerge.metadata.keys import Key
 from fedmerge.metadata.request_log import JsonResult, LoggedRequest, RequestLog
@@ -243,6 +245,13 @@ class Call:
         if refusal := outcome.refusal:
             raise REFUSAL_TYPES[refusal.http_status](refusal.code, refusal.message)
         return cast(JsonResult, outcome.result)
+
+    async def require_upgraded(
+        self, transaction: Transaction, feature: str, feature_version: int = 1
+    ) -> None:
+        """Let ``transaction`` commit only while every node's release supports ``feature``."""
+        nodes = await read_guarded_records(self.node.repository.store, transaction)
+        require_upgraded(nodes, feature, feature_version)
 
     async def guard_token(self, transaction: Transaction) -> None:
         """Let ``transaction`` commit only while the caller's token is valid."""

@@ -33,6 +33,7 @@ from fedmerge.protocol.operator_messages import (
     ConfirmMembers,
     CreateFederation,
     FederationList,
+    FederationOptions,
     NewMember,
     RejectInput,
     ReplaceToken,
@@ -113,6 +114,7 @@ async def create_federation(call: Call) -> FederationInfo:
     reference_inputs = await _describe_reference_inputs(call.node, request.spec, request.reference_inputs_id)
 
     async def write_federation(transaction: Transaction) -> str:
+        await _require_supported_options(call, transaction, request)
         check_merge_fits(
             call.node.membership,
             request.spec,
@@ -136,14 +138,25 @@ async def change_federation(call: Call) -> FederationInfo:
     if request.reference_inputs_id is not None:
         spec = await call.node.get_spec(call.federation.name, call.federation.spec_digest)
         reference_inputs = await _describe_reference_inputs(call.node, spec, request.reference_inputs_id)
+
+    async def write_change(transaction: Transaction, name: str) -> Federation:
+        await _require_supported_options(call, transaction, request)
+        return await federations.change_federation(transaction, name, request, reference_inputs, training)
+
     async with store_attachments(call.node, request.training) as training:
-        write_change = partial(
-            federations.change_federation,
-            request=request,
-            reference_inputs=reference_inputs,
-            training=training,
-        )
         return await _apply_change(call, write_change)
+
+
+async def _require_supported_options(
+    call: Call, transaction: Transaction, options: FederationOptions
+) -> None:
+    features = {
+        "a training configuration": options.training,
+        "a retention policy": options.retention,
+        "reference inputs": options.reference_inputs_id,
+    }
+    if names := [name for name, value in features.items() if value is not None]:
+        await call.require_upgraded(transaction, " or ".join(names))
 
 
 async def add_member(call: Call) -> FederationInfo:

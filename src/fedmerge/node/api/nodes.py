@@ -7,15 +7,13 @@ import asyncio
 
 from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedmerge.membership.records import (
-    NODE_PREFIX,
     NodeRecord,
     NodeState,
     build_record_writes,
-    decode_records,
+    read_guarded_records,
 )
 from fedmerge.membership.topology import get_replica_setting, list_zones
 from fedmerge.membership.transitions import check_transition
-from fedmerge.metadata.store import PrefixUnchanged
 from fedmerge.metadata.transactions import StoreTransaction
 from fedmerge.node.api.call import Call
 from fedmerge.node.config import EtcdConfig
@@ -67,7 +65,7 @@ async def add_node(call: Call) -> None:
     record = NodeRecord(name=name, host=name, disk_id="", **request.model_dump(exclude={"revoked_serials"}))
 
     async def prepare(transaction: StoreTransaction) -> None:
-        records = await _read_guarded_records(call.node, transaction)
+        records = await read_guarded_records(call.node.repository.store, transaction)
         changes: dict[str, object] = {"required_replica_count": get_replica_setting(records)}
         for other in records:
             if other.is_member and (other.name == name or other.url == record.url):
@@ -95,7 +93,7 @@ async def change_node_state(call: Call) -> None:
     state = NodeState((await call.read_document(ChangeNodeState)).state)
 
     async def prepare(transaction: StoreTransaction) -> None:
-        records = await _read_guarded_records(call.node, transaction)
+        records = await read_guarded_records(call.node.repository.store, transaction)
         record = _get_record(records, name)
         if record.state is state:
             return
@@ -121,7 +119,7 @@ async def add_node_serials(call: Call) -> CertificateSerials:
     name, request = call.request.match_info["node"], await call.read_document(CertificateSerials)
 
     async def prepare(transaction: StoreTransaction) -> None:
-        records = await _read_guarded_records(call.node, transaction)
+        records = await read_guarded_records(call.node.repository.store, transaction)
         if new_serials := _select_new_serials(records, request.serials):
             record = _get_record(records, name).add_serials(new_serials)
             transaction.include_operations([], build_record_writes(record))
@@ -142,12 +140,6 @@ def _get_record(records: list[NodeRecord], name: str) -> NodeRecord:
         names = ", ".join(record.name for record in records)
         raise NotFoundError("node_not_found", f"Node {name!r} does not exist. The nodes are: {names}.")
     return record
-
-
-async def _read_guarded_records(node: NodeContext, transaction: StoreTransaction) -> list[NodeRecord]:
-    listing = await node.repository.store.list_prefix(NODE_PREFIX)
-    transaction.include_operations([PrefixUnchanged(NODE_PREFIX, listing.revision)], [])
-    return decode_records(listing)
 
 
 async def _find_voting_urls(node: NodeContext) -> list[str]:

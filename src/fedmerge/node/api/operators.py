@@ -3,11 +3,11 @@
 from datetime import UTC, datetime
 from functools import partial
 
-from fedmerge.membership.features import require_upgraded
 from fedmerge.node.api.call import Call
 from fedmerge.node.operators import administration, approvals, recovery
 from fedmerge.node.operators.records import read_operator_table
 from fedmerge.protocol.access_messages import AccessPolicy, NewOperator, OperatorList, PendingAction
+from fedmerge.rounds.repository import Transaction
 
 
 async def list_operators(call: Call) -> OperatorList:
@@ -29,11 +29,12 @@ async def list_operators(call: Call) -> OperatorList:
 
 async def add_operator(call: Call) -> OperatorList:
     request, initial_token_hash = await call.read_document(NewOperator), call.node.config.operator_token_hash
-    await call.node.membership.refresh()
-    require_upgraded(call.node.membership.list_nodes(), "named operators")
-    await call.run_command(
-        lambda transaction: administration.add_operator(transaction, request, initial_token_hash)
-    )
+
+    async def write_operator(transaction: Transaction) -> None:
+        await call.require_upgraded(transaction, "named operators")
+        await administration.add_operator(transaction, request, initial_token_hash)
+
+    await call.run_command(write_operator)
     return await list_operators(call)
 
 

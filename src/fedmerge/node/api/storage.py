@@ -4,14 +4,14 @@ from collections.abc import Collection, Iterable
 
 from fedmerge.errors import NotFoundError
 from fedmerge.membership.features import require_upgraded
-from fedmerge.membership.records import NODE_PREFIX, decode_records
+from fedmerge.membership.records import NODE_PREFIX, read_guarded_records
 from fedmerge.membership.topology import (
     check_replica_count,
     check_zones,
     count_active_hosts,
     get_replica_setting,
 )
-from fedmerge.metadata.store import PrefixUnchanged, Put
+from fedmerge.metadata.store import Put
 from fedmerge.node.api import limits
 from fedmerge.node.api.bodies import spool_tensor_file
 from fedmerge.node.api.call import Call
@@ -27,9 +27,8 @@ async def change_topology(call: Call) -> Topology:
     request, membership = await call.read_document(Topology), call.node.membership
 
     async def prepare(transaction: Transaction) -> None:
-        listing = await call.node.repository.store.list_prefix(NODE_PREFIX)
-        transaction.include_operations([PrefixUnchanged(NODE_PREFIX, listing.revision)], [])
-        members = {record.name: record for record in decode_records(listing) if record.is_member}
+        records = await read_guarded_records(call.node.repository.store, transaction)
+        members = {record.name: record for record in records if record.is_member}
         require_upgraded(members.values(), "zones or a replica count")
         _require_members(request.zones, members)
         zones = {name: record.zone for name, record in members.items()} | request.zones

@@ -12,7 +12,6 @@ from fedmerge.formats.training_config import (
     TrainingConfig,
     check_attachments,
 )
-from fedmerge.membership.features import require_upgraded
 from fedmerge.node.api.bodies import send_file
 from fedmerge.node.api.call import Call
 from fedmerge.node.context import NodeContext
@@ -32,7 +31,6 @@ async def store_attachments(
     if request is None:
         yield None
         return
-    require_upgraded(node.membership.list_nodes(), "a training configuration")
     check_attachments((name, len(content)) for name, content in request.attachments.items())
     attachments = []
     objects: dict[str, StoredObject] = {}
