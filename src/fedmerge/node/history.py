@@ -64,6 +64,9 @@ class HistoryService:
         if expired_count < PAGE_VERSION_COUNT:
             return
         tombstones = (await self._storage.refresh_object_index()).tombstone_revisions.copy()
+        # Read again, so that it lists each erasure that has written one of ``tombstones``.
+        if (federation := await repository.find_federation(name)) is None:
+            return
         selection = await select_entries(repository, federation, retention, stop_version, tombstones)
         if await self._commit_pages(federation, selection, len(earlier_pages), stop_version):
             await self._delete_entries([*selection.entries, *selection.audit_entries])

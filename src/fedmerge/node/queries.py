@@ -2,9 +2,10 @@
 
 import asyncio
 from collections.abc import Mapping
+from contextlib import suppress
 from datetime import UTC, datetime
 
-from fedmerge.errors import NotFoundError
+from fedmerge.errors import NotFoundError, UnavailableError
 from fedmerge.membership.fault_tolerance import assess_fault_tolerance
 from fedmerge.membership.topology import compute_configured_redundancy
 from fedmerge.node.context import NodeContext
@@ -114,6 +115,7 @@ async def read_overview(node: NodeContext) -> Overview:
         node.storage.get_health(max_check_age_seconds=10),
     )
     cluster = await read_cluster_status(node, health)
+    health = await node.storage.add_offloaded_chunks(health)
     overviews = await asyncio.gather(*(_find_federation_overview(node, name, health) for name in names))
     return Overview(
         time=datetime.fromtimestamp(node.clock.get_time(), UTC),
@@ -153,7 +155,7 @@ async def _read_federation_overview(node: NodeContext, name: str) -> FederationO
         carried_members=tuple(item.member for item in merge.carried_inputs) if merge else (),
         discounts=outcomes.get(str(federation.last_published_round), RoundOutcome()).discounts,
         cancelled_rounds=await _read_cancelled_rounds(node, name, outcomes),
-        catalog=await _read_catalog_overview(node, federation),
+        catalog=await _find_catalog_overview(node, federation),
         best_version=federation.get_best_number(),
         is_best_refitted=await is_best_refitted(node, federation),
     )
@@ -181,6 +183,12 @@ async def _read_earlier_rejections(node: NodeContext, federation: Federation) ->
         for rejection in entry.rejections
     ]
     return tuple(rejections)
+
+
+async def _find_catalog_overview(node: NodeContext, federation: Federation) -> CatalogOverview | None:
+    with suppress(UnavailableError):  # The overview must report the loss of a large spec's chunks.
+        return await _read_catalog_overview(node, federation)
+    return None
 
 
 async def _read_catalog_overview(node: NodeContext, federation: Federation) -> CatalogOverview | None:

@@ -4,9 +4,15 @@ History pages count as such files, because each replaces records of the metadata
 """
 
 from fedmerge.metadata.store import Entry
-from fedmerge.rounds.history.pages import find_page_object_id
+from fedmerge.rounds.history.pages import find_page_object_id, get_version_page_prefix
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.specs import get_spec_record_key
+
+
+def list_configuration_prefixes(name: str) -> tuple[str, ...]:
+    """Return the prefixes of a federation's records of such files."""
+    keys, spec_prefix = FederationKeys(name), get_spec_record_key(name, "").path
+    return spec_prefix, keys.reference_prefix, keys.attachment_prefix, get_version_page_prefix(name)
 
 
 def find_configuration_object_id(entry: Entry) -> str | None:

@@ -2,12 +2,12 @@
 
 from fedmerge.errors import ConflictError
 from fedmerge.formats.merge_request import MergeRequest
-from fedmerge.formats.schema import StoredRecord
 from fedmerge.metadata.keys import Key
-from fedmerge.protocol.retention_messages import KeptCount
+from fedmerge.protocol.retention_messages import KeptCount, RetentionPolicy
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Reader
+from fedmerge.rounds.version_state import RemovedVersions
 
 # The latest version, and the bases of late updates in a week of four rounds.
 _MIN_RECENT_VERSION_COUNT = 5
@@ -20,32 +20,45 @@ class VersionRemovedError(ConflictError):
         )
 
 
-class Retention(StoredRecord):
-    """The versions before ``oldest_kept_version`` are removed, except ``spared_versions``.
+class Retention(RemovedVersions):
+    """With ``has_undeleted_files``, some objects of the removed versions may still lack a tombstone.
 
-    With ``has_undeleted_files``, some of their objects may still lack a tombstone.
+    While ``keep_inputs`` is ``all``, the last ``replayable_merge_count`` merges keep their models and bases.
     """
 
     keep_inputs: KeptCount = "all"
     keep_versions: KeptCount = "all"
-    oldest_kept_version: int = 0
-    spared_versions: tuple[int, ...] = ()
+    replayable_merge_count: int = 1
     has_undeleted_files: bool = False
-
-    def is_removed(self, number: int) -> bool:
-        return number < self.oldest_kept_version and number not in self.spared_versions
 
     def check_not_removed(self, *numbers: int | None) -> None:
         for number in numbers:
             if number is not None and self.is_removed(number):
                 raise VersionRemovedError(number)
 
-    def find_oldest_recent_version(self, federation: Federation) -> int:
-        """Return the number from which the policy keeps every version."""
+    def get_replayable_merge_count(self) -> int:
+        return self.replayable_merge_count if self.keep_inputs == "all" else self.keep_inputs
+
+    def apply_policy(self, policy: RetentionPolicy) -> "Retention":
+        """Ending ``keep_inputs`` keeps as many merges replayable, until ``keep_versions`` is lowered."""
+        changed = self.model_copy(update=policy.model_dump(exclude_none=True))
+        previous, limit = self.keep_versions, changed.keep_versions
+        is_lowered = limit != "all" and (previous == "all" or limit < previous)
+        count = 1 if is_lowered else self.get_replayable_merge_count()
+        return changed.model_copy(update={"replayable_merge_count": count})
+
+    def list_recent_versions(self, federation: Federation) -> list[int]:
+        """Return the numbers within ``keep_versions``. A lower limit can have removed some of them."""
+        numbers = federation.list_version_numbers()
         if self.keep_versions == "all":
-            return self.oldest_kept_version
-        count, numbers = max(self.keep_versions, _MIN_RECENT_VERSION_COUNT), federation.list_version_numbers()
-        return max(self.oldest_kept_version, numbers[-count] if len(numbers) > count else 0)
+            return numbers
+        return numbers[-max(self.keep_versions, _MIN_RECENT_VERSION_COUNT) :]
+
+    def find_oldest_recent_version(self, federation: Federation) -> int:
+        """Return the number from which every version is stored, and stays so under the policy."""
+        recent = self.list_recent_versions(federation)
+        has_expired_version = len(recent) < len(federation.list_version_numbers())
+        return max(self.oldest_kept_version, recent[0] if has_expired_version else 0)
 
 
 def list_base_versions(request: MergeRequest) -> list[int]:

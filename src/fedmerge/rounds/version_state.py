@@ -13,6 +13,16 @@ class VersionSummary(StoredRecord):
     manifest_format_version: int = 1
 
 
+class RemovedVersions(StoredRecord):
+    """The versions before ``oldest_kept_version`` are removed, except ``spared_versions``."""
+
+    oldest_kept_version: int = 0
+    spared_versions: tuple[int, ...] = ()
+
+    def is_removed(self, number: int) -> bool:
+        return number < self.oldest_kept_version and number not in self.spared_versions
+
+
 class VersionState(StoredRecord):
     """The origin of a version is the version that first published its model."""
 
@@ -30,6 +40,10 @@ class VersionState(StoredRecord):
     best_refit_versions: dict[int, int] = {}  # noqa: RUF012 (pydantic copies the default)
     # The version whose refitted classifier won the initial model its approval, which depends on that one's.
     initial_refit_version: int | None = None
+    # A copy from the ``Retention`` record, so that no selection of a version returns a removed one.
+    removed_versions: RemovedVersions = RemovedVersions()
+    # By origin whose approval a restore removed while retention spared it: the latest version at that time.
+    unconfirmed_origins: dict[int, int] = {}  # noqa: RUF012
 
     @property
     def has_model(self) -> bool:
@@ -46,22 +60,37 @@ class VersionState(StoredRecord):
             return "unreviewed"
         return self.version_statuses.get(origin, "unreviewed")
 
+    def get_newest_number(self, origin: int) -> int:
+        """Return the newest version that has the model of ``origin``."""
+        return max((n for n, value in self.rollback_origins.items() if value == origin), default=origin)
+
+    def is_model_removed(self, origin: int) -> bool:
+        return self.removed_versions.is_removed(self.get_newest_number(origin))
+
+    def list_approved_numbers(self) -> list[int]:
+        """Return the approved versions that are not removed, in ascending order."""
+        return sorted(
+            number
+            for number in (*self.version_statuses, *self.rollback_origins)
+            if self.get_version_status(number) == "approved" and not self.removed_versions.is_removed(number)
+        )
+
     def get_approved_number(self) -> int | None:
-        numbers = (*self.version_statuses, *self.rollback_origins)
-        return max((n for n in numbers if self.get_version_status(n) == "approved"), default=None)
+        return max(self.list_approved_numbers(), default=None)
 
     def get_reference_number(self) -> int | None:
         """Return the version that reports compare a new one with, and that a withdrawal restores."""
         if (number := self.get_approved_number()) is not None:
             return number
-        return 0 if self.has_initial_model and self.get_version_status(0) != "withdrawn" else None
+        is_stored = self.has_initial_model and not self.removed_versions.is_removed(0)
+        return 0 if is_stored and self.get_version_status(0) != "withdrawn" else None
 
     def get_best_number(self) -> int | None:
         """Return the newest version of ``best_origin`` while that is approved, or the latest approved one."""
-        if self.best_origin is None or self.get_version_status(self.best_origin) != "approved":
+        origin = self.best_origin
+        if origin is None or self.get_version_status(origin) != "approved" or self.is_model_removed(origin):
             return self.get_approved_number()
-        rollbacks = (n for n, origin in self.rollback_origins.items() if origin == self.best_origin)
-        return max(rollbacks, default=self.best_origin)
+        return self.get_newest_number(origin)
 
     def list_best_origins(self) -> tuple[int | None, ...]:
         """Return every value that ``best_origin`` has had, the current one last."""

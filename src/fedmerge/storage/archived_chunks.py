@@ -1,14 +1,27 @@
 """Reads verified chunks from the off-site archive."""
 
 import asyncio
+from contextlib import suppress
+
+from async_lru import alru_cache
 
 from fedmerge.archive.files import Archive, format_chunk_name
 from fedmerge.archive.records import ARCHIVE_KEY, ArchiveRecord
-from fedmerge.errors import ConflictError, IntegrityError, InvalidInputError, NotFoundError, UnavailableError
+from fedmerge.errors import (
+    ConflictError,
+    FedmergeError,
+    IntegrityError,
+    InvalidInputError,
+    NotFoundError,
+    UnavailableError,
+)
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.storage.records import StoredObject
 from fedmerge.storage.replica_file import verify_payload
+
+_PROBE_TIMEOUT_SECONDS = 5.0
+_PROBE_LIFETIME_SECONDS = 10.0
 
 
 def list_live_holders(membership: Membership, stored_object: StoredObject, index: int) -> list[str]:
@@ -37,10 +50,30 @@ class ArchiveSource:
     def __init__(self, store: MetadataStore) -> None:
         self._store = store
         self._archive: Archive | None = None
+        self._probed_archive: Archive | None = None  # Its threads do not wait behind transfers.
+        self._probe_archive = alru_cache(1, ttl=_PROBE_LIFETIME_SECONDS)(self._read_identity)
 
     def close(self) -> None:
-        if self._archive is not None:
-            self._archive.close()
+        for archive in filter(None, (self._archive, self._probed_archive)):
+            archive.close()
+
+    async def find_archive_id(self) -> str | None:
+        entry = await self._store.get(ARCHIVE_KEY.path)
+        return ARCHIVE_KEY.decode_record(entry.value).archive_id if entry else None
+
+    async def is_reachable(self) -> bool:
+        """Return whether this node has recently read the identity of the configured archive."""
+        entry = await self._store.get(ARCHIVE_KEY.path)
+        return entry is not None and await self._probe_archive(entry.value)
+
+    async def _read_identity(self, encoded_record: bytes) -> bool:
+        record = ARCHIVE_KEY.decode_record(encoded_record)
+        if self._probed_archive is None or self._probed_archive.settings != record.settings:
+            self._probed_archive = Archive(record.settings)
+        with suppress(FedmergeError, TimeoutError):
+            async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
+                return (await self._probed_archive.read_identity()).archive_id == record.archive_id
+        return False
 
     async def open_archive(self, archive_id: str | None) -> tuple[Archive, ArchiveRecord]:
         entry = await self._store.get(ARCHIVE_KEY.path)

@@ -81,15 +81,21 @@ def list_source_chunks(composed: StoredObject, index: int) -> list[tuple[StoredO
     return [(composed.sources[key[0]], key[1]) for key, _ in sizes.most_common()]
 
 
+def list_required_chunks(stored_object: StoredObject) -> set[tuple[str, int]]:
+    """Return the stored chunks that a read of the whole object needs, as (object id, index) pairs."""
+    indices = range(len(stored_object.chunks))
+    if not stored_object.sources:
+        return {(stored_object.object_id, index) for index in indices}
+    return {
+        (source.object_id, source_index)
+        for index in indices
+        for source, source_index in list_source_chunks(stored_object, index)
+    }
+
+
 def needs_any_chunk(stored_object: StoredObject, chunks: Mapping[str, Set[int]]) -> bool:
     """Return whether a read of the whole object needs one of ``chunks``: indices, by object id."""
-    if not stored_object.sources:
-        return bool(chunks.get(stored_object.object_id))
-    return any(
-        source_index in chunks.get(source.object_id, ())
-        for index in range(len(stored_object.chunks))
-        for source, source_index in list_source_chunks(stored_object, index)
-    )
+    return any(index in chunks.get(key, ()) for key, index in list_required_chunks(stored_object))
 
 
 def _slice_extents(extents: Sequence[FileExtent], offset: int, size: int) -> list[FileExtent]:

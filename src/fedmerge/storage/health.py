@@ -11,7 +11,7 @@ from fedmerge.storage.records import StoredObject
 
 class StorageHealth(Schema):
     """A chunk is unavailable if neither a reachable node nor the archive can have it, else under-replicated
-    below the configured redundancy.
+    below the configured redundancy. ``unavailable_chunk_count`` omits those that a recovery declared lost.
 
     The two minima are over the available chunks, and None if there is none.
     """
@@ -20,6 +20,7 @@ class StorageHealth(Schema):
     stored_bytes: int
     under_replicated_chunk_count: int
     unavailable_chunk_count: int
+    archived_chunk_count: int  # Of the chunks that belong on the nodes, those that only the archive has.
     replica_count_by_node: dict[str, int]
     min_host_count: int | None
     min_zone_count: int | None
@@ -69,14 +70,18 @@ def compute_health(
     live_names: Collection[str],
     missing_replicas: Mapping[str, Mapping[str, Set[int]]],
     unconfirmed_names: Set[str],
+    archive_id: str | None,
+    unused_chunks: Set[tuple[str, int]],
 ) -> StorageHealth:
-    """``missing_replicas`` has the chunk indices by node and object id.
+    """``missing_replicas`` has the chunk indices by node and object id. ``archive_id`` is readable.
 
+    ``unused_chunks`` are (object id, index) pairs that no file needs.
     A replica on one of ``unconfirmed_names`` keeps its chunk available, but adds no redundancy.
     """
     replica_counts: Counter[str] = Counter()
     chunk_counts: Counter[frozenset[str]] = Counter()  # Of the available chunks, by their reachable holders.
     unavailable_chunks: dict[str, set[int]] = {}
+    unavailable_count = 0
     for stored_object in stored_objects:
         valid = get_valid_holders(stored_object, nodes)
         missing = {
@@ -84,13 +89,19 @@ def compute_health(
             for name in valid
             if name in live_names
         }
+        is_archived = archive_id is not None and stored_object.archive_id == archive_id
         for index, names in enumerate(stored_object.replicas):
-            replica_counts.update(name for name in names if name in valid)
+            if (stored_object.object_id, index) in unused_chunks:
+                continue
             possible = frozenset(name for name in names if name in missing and index not in missing[name])
-            if (possible or stored_object.archive_id) and index not in stored_object.missing_indices:
+            if (possible or is_archived) and index not in stored_object.missing_indices:
                 chunk_counts[possible] += 1
             else:
                 unavailable_chunks.setdefault(stored_object.object_id, set()).add(index)
+                if stored_object.is_declared_lost:
+                    continue
+                unavailable_count += 1
+            replica_counts.update(name for name in names if name in valid)
     redundancy = compute_configured_redundancy(nodes.values())
     coverages = {names: compute_name_coverage(names - unconfirmed_names, nodes) for names in chunk_counts}
     return StorageHealth(
@@ -99,7 +110,8 @@ def compute_health(
         under_replicated_chunk_count=sum(
             count for names, count in chunk_counts.items() if not redundancy.is_met_by(coverages[names])
         ),
-        unavailable_chunk_count=sum(map(len, unavailable_chunks.values())),
+        unavailable_chunk_count=unavailable_count,
+        archived_chunk_count=chunk_counts[frozenset()],
         replica_count_by_node={name: replica_counts[name] for name in nodes},
         min_host_count=min((len(coverage.hosts) for coverage in coverages.values()), default=None),
         min_zone_count=min((len(coverage.zones) for coverage in coverages.values()), default=None),

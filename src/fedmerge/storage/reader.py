@@ -12,12 +12,14 @@ from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import FedmergeError, InvalidInputError, UnavailableError
 from fedmerge.formats.byte_ranges import join_parts
 from fedmerge.membership.view import Membership
+from fedmerge.metadata.store import MetadataStore
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.archived_chunks import ArchiveSource, list_live_holders
 from fedmerge.storage.batch_fetcher import BatchFetcher
 from fedmerge.storage.cache import SizeBoundedCache
 from fedmerge.storage.composition import list_chunk_parts
 from fedmerge.storage.hedging import HedgeDelay
+from fedmerge.storage.object_index import read_entry
 from fedmerge.storage.records import ChunkHeader, StoredObject
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.replica_file import MIN_MAPPED_BYTES, ChunkFile, verify_payload
@@ -34,8 +36,14 @@ _Source = TypeVar("_Source", ChunkFile, memoryview)
 
 class ChunkReader:
     def __init__(
-        self, access: ReplicaAccess, membership: Membership, archive: ArchiveSource, settings: StorageSettings
+        self,
+        store: MetadataStore,
+        access: ReplicaAccess,
+        membership: Membership,
+        archive: ArchiveSource,
+        settings: StorageSettings,
     ) -> None:
+        self._store = store
         self._archive = archive
         self._access = access
         self._membership = membership
@@ -185,6 +193,9 @@ class ChunkReader:
                 async with self._budget.reserve_bytes(stored_object.object_id, size):
                     return await self._fetch_chunk(stored_object, index, min_hedge_seconds)
         except UnavailableError:
+            if not stored_object.archive_id or list_live_holders(self._membership, stored_object, index):
+                with suppress(FedmergeError):  # The object can have been offloaded since the caller's read.
+                    stored_object = (await read_entry(self._store, stored_object.object_id)).stored_object
             if not stored_object.archive_id or list_live_holders(self._membership, stored_object, index):
                 raise
         # Outside the budget, which an archive that hangs would exhaust. Its threads bound the memory.

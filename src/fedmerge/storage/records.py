@@ -49,6 +49,7 @@ class StoredObject(StoredRecord):
     ``NodeRecord.generation``, which tells a retired node from a later one with its name.
     ``replaced_disk_indices`` lists the chunks that were found nowhere, but can be on a holder's earlier disk.
     ``replacement_id`` names an object with the whole file whose ``FileLayout`` starts in this one.
+    With ``is_declared_lost``, a recovery has continued without the missing chunks, which can still return.
     ``archive_id`` names the off-site archive that has all chunks. With ``is_offloaded``, no node keeps them.
     With ``has_descriptor_chunk``, the last chunk is the upload's descriptor, which the metadata store lacks.
 
@@ -65,6 +66,7 @@ class StoredObject(StoredRecord):
     displaced_chunks: tuple[tuple[int, str], ...] = Field(default=(), exclude_if=operator.not_)
     generations: dict[str, int] = Field(default={}, exclude_if=operator.not_)
     replacement_id: ObjectId | None = Field(default=None, exclude_if=operator.not_)
+    is_declared_lost: bool = Field(default=False, exclude_if=operator.not_)
     archive_id: str | None = Field(default=None, exclude_if=operator.not_)
     is_offloaded: bool = Field(default=False, exclude_if=operator.not_)
     has_descriptor_chunk: bool = Field(default=False, exclude_if=operator.not_)

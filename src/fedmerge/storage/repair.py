@@ -65,6 +65,7 @@ def build_repaired_record(
         chunks=recorded.chunks,
         replicas=tuple(replicas),
         replacement_id=recorded.replacement_id,
+        is_declared_lost=recorded.is_declared_lost and bool(locations.list_missing_indices()),
         archive_id=recorded.archive_id,
         has_descriptor_chunk=recorded.has_descriptor_chunk,
         disk_ids={name: disk_ids[name] for name in kept_names},

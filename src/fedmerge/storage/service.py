@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncGenerator, AsyncIterator, Set
+from collections import deque
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Set
 from pathlib import Path
 
 from aiohttp import web
@@ -48,6 +49,13 @@ logger = logging.getLogger(__name__)
 
 _SPILL_THREAD_COUNT = 8
 
+FindUnusedChunks = Callable[[Mapping[str, Set[int]]], Awaitable[set[tuple[str, int]]]]
+"""Takes chunk indices by object id, and returns the (object id, index) pairs that no file needs."""
+
+
+async def _find_no_chunks(_: Mapping[str, Set[int]]) -> set[tuple[str, int]]:
+    return set()
+
 
 class StorageService:
     def __init__(
@@ -68,7 +76,7 @@ class StorageService:
         self._access = ReplicaAccess(self._chunk_store, membership, peers, settings)
         membership.get_backlog_bytes = lambda: budget.used_bytes + self._access.buffered_bytes
         self.archive_source = ArchiveSource(metadata)
-        self._reader = ChunkReader(self._access, membership, self.archive_source, settings)
+        self._reader = ChunkReader(metadata, self._access, membership, self.archive_source, settings)
         writer = ChunkWriter(self._access, membership, targets, settings)
         self._replicator = Replicator(self._access, writer, targets, membership, peers, budget)
         self._repairer = Repairer(
@@ -86,7 +94,8 @@ class StorageService:
             settings.disk_check_timeout_seconds,
         )
         self.spill_pool = BoundedThreadPool(_SPILL_THREAD_COUNT, "storage-spill")
-        self._cached_health: tuple[object, StorageHealth] | None = None
+        self._cached_healths = deque[tuple[object, StorageHealth]](maxlen=3)  # One per pass.
+        self.find_unused_chunks: FindUnusedChunks = _find_no_chunks
         self._collector = GarbageCollector(
             metadata,
             membership,
@@ -265,16 +274,51 @@ class StorageService:
         return await self._compute_health(DiskChecks({}, other_names))
 
     async def _compute_health(self, checks: DiskChecks) -> StorageHealth:
-        await (
-            self._object_index.refresh()
-        )  # Later, because no node reports a replica that a repair has unrecorded.
+        # After the checks, because no node reports a replica that a repair has unrecorded.
+        archive_id, _ = await asyncio.gather(
+            self.archive_source.find_archive_id(), self._object_index.refresh()
+        )
         stored_objects = [entry.stored_object for entry in self._object_index.entries.values()]
         live_names = {node.name for node in self._membership.list_live_nodes()}
-        # Monitoring polls this. Unchanged records are the same objects, so the comparison is cheap.
-        inputs = (stored_objects, self._membership.get_nodes_by_name(), live_names, *checks)
-        if self._cached_health is None or self._cached_health[0] != inputs:
-            self._cached_health = inputs, await self._access.run_in_thread(compute_health, *inputs)
-        return self._cached_health[1]
+        state = (stored_objects, self._membership.get_nodes_by_name(), live_names, *checks)
+
+        async def compute_with(archive_id: str | None, unused_chunks: Set[tuple[str, int]]) -> StorageHealth:
+            # Monitoring polls this. Unchanged records are the same objects, so the comparison is cheap.
+            inputs = (*state, archive_id, unused_chunks)
+            for cached_inputs, cached in self._cached_healths:
+                if cached_inputs == inputs:
+                    return cached
+            computed = await self._access.run_in_thread(compute_health, *inputs)
+            self._cached_healths.append((inputs, computed))
+            return computed
+
+        health = await compute_with(archive_id, set())
+        if health.archived_chunk_count and not await self.archive_source.is_reachable():
+            health = await compute_with(archive_id := None, set())
+        if health.unavailable_chunk_count and (
+            unused := await self.find_unused_chunks(health.unavailable_chunks)
+        ):
+            health = await compute_with(archive_id, unused)
+        return health
+
+    async def add_offloaded_chunks(self, health: StorageHealth) -> StorageHealth:
+        """Add the offloaded chunks that are unreadable. No node is to blame, so ``get_health`` omits them.
+
+        Those of an archive that the operator has abandoned are not counted, like a recovery's losses.
+        """
+        if not (offloaded := self._object_index.offloaded.copy()):
+            return health
+        archive_id = await self.archive_source.find_archive_id()
+        is_reachable = await self.archive_source.is_reachable()
+        entries = {k: e for k, e in offloaded.items() if not is_reachable or e.archive_id != archive_id}
+        chunks = {key: set(range(entry.chunk_count)) for key, entry in entries.items()}
+        count = sum(entry.chunk_count for entry in entries.values() if entry.archive_id == archive_id)
+        return health.model_copy(
+            update={
+                "unavailable_chunks": health.unavailable_chunks | chunks,
+                "unavailable_chunk_count": health.unavailable_chunk_count + count,
+            }
+        )
 
     def list_accepting_nodes(self) -> list[NodeRecord]:
         """Return the writable nodes whose disks work and have room for a chunk."""

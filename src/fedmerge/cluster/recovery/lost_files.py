@@ -2,12 +2,12 @@
 
 from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.cluster.recovery.plan import RecoveryPlan
-from fedmerge.errors import NotFoundError
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, Upload
 from fedmerge.rounds.repository import Repository
+from fedmerge.rounds.required_objects import find_required_objects, read_object_records
 from fedmerge.rounds.versions import read_version
-from fedmerge.storage.object_index import read_entry
+from fedmerge.storage.object_index import change_object
 from fedmerge.storage.records import StoredObject
 
 
@@ -20,43 +20,40 @@ class LostFileFinder:
         self._silent_names = {node.name for node in plan.list_nodes() if node.is_member} - plan.reports.keys()
 
     async def find_usable_version(self) -> int | None:
-        """Return the latest version that is neither withdrawn nor certainly lost, or else the latest one."""
-        numbers = self._federation.list_version_numbers()
-        for number in reversed(numbers):
+        """Return the latest version whose model is not withdrawn, removed or lost, or else the latest."""
+        required = await find_required_objects(self._repository, self._federation.name)
+        for number in sorted(required.files, reverse=True):
             if self._federation.get_version_status(number) != "withdrawn":
-                version = await read_version(self._repository, self._federation.name, number)
-                source_ids = version.model_layout.source_ids if version.model_layout else ()
-                records = [
-                    await self._find_object(key) for key in {*version.object_ids.values(), *source_ids}
-                ]
-                if all(record and not self._is_lost(record) for record in records):
+                model = required.files[number]["model"]
+                records = await read_object_records(self._repository, model.list_object_ids())
+                chunks = model.list_chunks(records)
+                if chunks is not None and not any(self._is_lost(records[key], i) for key, i in chunks):
                     return number
-        return max(numbers, default=None)
+        return max(self._federation.list_version_numbers(), default=None)
 
-    async def list_lost_object_ids(self, after_version: int) -> list[str]:
-        """Return the lost objects of the versions and rounds that followed ``after_version``."""
+    async def declare_losses(self, usable_number: int) -> None:
+        """Mark the lost side outputs of that version, and the lost objects of later versions and rounds.
+
+        Their records stay, so that a returning disk or a member's copy restores them.
+        """
         repository, name = self._repository, self._federation.name
-        last_round = (await read_version(repository, name, after_version)).manifest.round
-        uploads = await repository.list_records(FederationKeys(name).upload_prefix, Upload)
-        object_ids = {upload.upload_id for upload in uploads.values() if upload.round > last_round}
-        for number in self._federation.list_version_numbers():
-            if number > after_version:
-                object_ids.update((await read_version(repository, name, number)).object_ids.values())
-        records = [await self._find_object(object_id) for object_id in sorted(object_ids)]
-        return [record.object_id for record in records if record and self._is_lost(record)]
+        required = await find_required_objects(repository, name)
+        object_ids = required.list_file_ids(number for number in required.files if number >= usable_number)
+        object_ids -= required.files[usable_number]["model"].list_object_ids()
+        if usable_number != max(required.files):
+            last_round = (await read_version(repository, name, usable_number)).manifest.round
+            uploads = await repository.list_records(FederationKeys(name).upload_prefix, Upload)
+            object_ids.update(upload.upload_id for upload in uploads.values() if upload.round > last_round)
+        for object_id, record in (await read_object_records(repository, object_ids)).items():
+            if lost := tuple(index for index in range(len(record.chunks)) if self._is_lost(record, index)):
+                changes = {"missing_indices": lost, "is_declared_lost": True}
+                await change_object(repository.store, object_id, [], **changes)
 
-    async def _find_object(self, object_id: str) -> StoredObject | None:
-        try:
-            return (await read_entry(self._repository.store, object_id)).stored_object
-        except NotFoundError:
-            return None
-
-    def _is_lost(self, record: StoredObject) -> bool:
-        """Whether no disk has one of its chunks, although all of that chunk's holders have answered."""
+    def _is_lost(self, record: StoredObject, index: int) -> bool:
+        """Whether no disk has the chunk, although all of its holders have answered."""
         if self._archive and record.archive_id == self._archive.archive_id:
             return False
-        return any(
-            self._silent_names.isdisjoint(holders)
-            and not any(f"{record.object_id}.{index}" in report.replica_names for report in self._reports)
-            for index, holders in enumerate(record.replicas)
+        name = f"{record.object_id}.{index}"
+        return self._silent_names.isdisjoint(record.replicas[index]) and not any(
+            name in report.replica_names for report in self._reports
         )

@@ -30,7 +30,7 @@ from fedmerge.rounds.recovery.continuation import Observation, RecoveryAction, U
 from fedmerge.rounds.recovery.resending import allow_resending
 from fedmerge.rounds.recovery.suspension import Suspension, suspend_members
 from fedmerge.rounds.repository import Repository, Transaction
-from fedmerge.storage.object_index import OBJECT_PREFIX, ORPHAN_DELETION_KEY
+from fedmerge.storage.object_index import ORPHAN_DELETION_KEY
 
 
 class FederationLoss(NamedTuple):
@@ -157,10 +157,8 @@ async def _recover_federation(
     latest_number = _get_latest_number(federation)
     finder = LostFileFinder(repository, plan, federation)
     usable_number = await finder.find_usable_version()
-    if usable_number is not None and usable_number != latest_number:
-        # A record would count as unavailable for good, and a tombstone would delete chunks that reappear.
-        for object_id in await finder.list_lost_object_ids(usable_number):
-            await repository.store.commit([], [Delete(OBJECT_PREFIX + object_id)])
+    if usable_number is not None:
+        await finder.declare_losses(usable_number)
     observations = [
         Observation(item, log.time)
         for log in plan.logs.values()

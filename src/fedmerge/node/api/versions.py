@@ -7,7 +7,7 @@ from functools import partial
 from aiohttp import web
 from pydantic import JsonValue
 
-from fedmerge.errors import NotFoundError
+from fedmerge.errors import ConflictError, NotFoundError
 from fedmerge.formats.side_outputs import FileKind
 from fedmerge.node import queries
 from fedmerge.node.api.bodies import send_file
@@ -42,6 +42,7 @@ from fedmerge.rounds.retention import VersionRemovedError
 from fedmerge.rounds.review import evaluations, reviews, version_status
 from fedmerge.rounds.review.refits import find_refitting_version
 from fedmerge.rounds.versions import read_merged_version
+from fedmerge.storage.composition import needs_any_chunk
 from fedmerge.storage.read_balance import rank_holders
 from fedmerge.storage.records import StoredObject
 
@@ -75,7 +76,7 @@ async def get_best_version(call: Call) -> BestVersion:
 async def list_versions(call: Call) -> VersionList:
     versions = await queries.read_versions(call.node, call.federation, call.member)
     if call.member is None:
-        health = await call.node.storage.get_recorded_health()
+        health = await call.node.storage.add_offloaded_chunks(await call.node.storage.get_recorded_health())
         versions = await call.node.availability.mark_versions(call.federation.name, versions, health)
     return VersionList(versions=versions)
 
@@ -141,6 +142,10 @@ async def roll_back(call: Call) -> VersionInfo:
     with suppress(NotFoundError, VersionRemovedError):  # The transaction reports these.
         model = await call.node.get_file_object(call.federation.name, request.version, "model")
         await call.node.storage.archive_source.require_readable(model)  # The next round needs its base.
+        lost = {s.object_id: {*s.missing_indices} for s in model.sources or [model] if s.is_declared_lost}
+        if needs_any_chunk(model, lost):
+            message = f"A restore lost the model of version {request.version}. Put back a copy of it first, "
+            raise ConflictError("version_lost", message + "with `fedmerge cluster repair --from-file`.")
     number = await call.run_federation_command(rollback.roll_back, request)
     return await _describe_changed_version(call, number)
 

@@ -62,16 +62,9 @@ class Offloader:
             raise errors[0]
 
     async def _find_objects(self) -> ObjectSets:
-        """The copy with which the operator has repaired a file belongs to that file."""
-
-        def add_replacements(object_ids: set[str]) -> set[str]:
-            entries = filter(None, map(self._object_index.entries.get, object_ids))
-            return object_ids.union(filter(None, (entry.stored_object.replacement_id for entry in entries)))
-
         object_sets = await self._finder.find_objects()
         await self._object_index.refresh()
-        kept_ids, expired_ids = map(add_replacements, object_sets)
-        return ObjectSets(kept_ids, expired_ids - kept_ids)
+        return object_sets
 
     async def _offload_object(self, stored_object: StoredObject) -> None:
         for outcome in await self._node.archive_transfers.verify_object(self._archive_id, stored_object):

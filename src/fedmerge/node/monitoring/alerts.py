@@ -48,7 +48,7 @@ def evaluate_alerts(report: MonitoringReport, voter_count: int = 0) -> tuple[Ale
         alerts += _check_certificate(node, report)
     for federation in report.federations:
         alerts += _check_round(federation.status)
-        alerts += storage_alerts.check_versions(federation)
+        alerts += storage_alerts.check_versions(federation, report.storage.unavailable_chunk_count)
         alerts += _check_withdrawals(federation)
         alerts += _check_approvals(federation)
         alerts += _check_gain_share(federation)

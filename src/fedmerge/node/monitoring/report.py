@@ -4,7 +4,7 @@ import asyncio
 import math
 
 from fedmerge.archive.records import ARCHIVE_KEY, read_archive_status
-from fedmerge.errors import NotFoundError
+from fedmerge.errors import NotFoundError, UnavailableError
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.update_schema import MAX_RANK, list_expected_tensors
 from fedmerge.membership.topology import compute_configured_redundancy
@@ -54,7 +54,7 @@ async def _estimate_round_bytes(node: NodeContext, overview: FederationOverview)
         spec = await node.get_spec(
             qualify_name(federation.name, federation.generation), federation.spec_digest
         )
-    except NotFoundError:  # The federation was deleted since the overview was read.
+    except (NotFoundError, UnavailableError):  # The federation was deleted, or its spec is unavailable.
         return 0
     update_bytes = 0
     for tensor in list_expected_tensors(spec, federation.settings.importance).values():

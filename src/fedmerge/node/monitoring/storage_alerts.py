@@ -28,7 +28,8 @@ def check_fault_tolerance(cluster: ClusterStatus) -> Iterator[Alert]:
             )
 
 
-def check_versions(federation: FederationOverview) -> Iterator[Alert]:
+def check_versions(federation: FederationOverview, unavailable_chunk_count: int) -> Iterator[Alert]:
+    """Losses that a recovery or the operator has accepted are not in that count, and only a warning."""
     versions = federation.versions[::-1]
     numbers = {
         "model or side output": [item.version for item in versions if item.unavailable_files],
@@ -42,7 +43,10 @@ def check_versions(federation: FederationOverview) -> Iterator[Alert]:
     if sentences:
         message = " ".join([*sentences, "Start their nodes, or run `fedmerge cluster repair --from-file`."])
         yield Alert(
-            name="data_unavailable", severity="critical", subject=federation.federation.name, message=message
+            name="data_unavailable",
+            severity="critical" if unavailable_chunk_count else "warning",
+            subject=federation.federation.name,
+            message=message,
         )
 
 

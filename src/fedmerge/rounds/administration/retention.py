@@ -9,7 +9,7 @@ from fedmerge.rounds.versions import read_version
 async def change_policy(transaction: Transaction, name: str, policy: RetentionPolicy) -> None:
     """The caller has read the federation in ``transaction``, because no write may follow its deletion."""
     retention, changes = await read_retention(transaction, name), policy.model_dump(exclude_none=True)
-    transaction.put_record(get_retention_key(name), retention.model_copy(update=changes))
+    transaction.put_record(get_retention_key(name), retention.apply_policy(policy))
     transaction.add_audit_entry("retention_changed", name, **changes)
 
 

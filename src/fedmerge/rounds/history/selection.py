@@ -8,7 +8,7 @@ from fedmerge.metadata.store import MAX_TRANSACTION_OPERATIONS, Entry
 from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import CleanupCursor, Federation, Upload, Version
-from fedmerge.rounds.removal.expiry import find_required_versions
+from fedmerge.rounds.removal.kept_versions import find_kept_versions
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.retention import Retention
 from fedmerge.storage.object_index import build_tombstone_entry
@@ -46,12 +46,12 @@ async def select_entries(
     keys = FederationKeys(federation.name)
     versions = await repository.list_records(keys.version_prefix, Version)
     cursor = await repository.read_record(keys.cleanup_cursor) or CleanupCursor()
-    required = await find_required_versions(repository, federation, retention)
+    kept_numbers = await find_kept_versions(repository, federation, retention)
     expired = {
         number: version
         for version in versions.values()
         if (number := version.manifest.version) < stop_version
-        and number not in required
+        and number not in kept_numbers
         and version.manifest.round <= cursor.round
     }
     numbers = {str(number): number for number in expired}

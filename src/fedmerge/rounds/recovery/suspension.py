@@ -17,6 +17,7 @@ from fedmerge.rounds.administration.current_round import bound_acceptance_time, 
 from fedmerge.rounds.administration.members import read_token_table
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, RoundOutcome
+from fedmerge.rounds.removal.kept_versions import keep_deployable_origins
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.review import version_status
 
@@ -76,7 +77,8 @@ async def suspend_members(
         suspension = suspension.model_copy(update={"required_log_count": 0})
     changed = lifecycle.open_round_if_allowed(federation, transaction.now)  # As the lost commits may have.
     changed = lifecycle.count_lost_publication(changed, transaction.now)
-    changed = _remove_approvals(transaction, changed, () if keeps_approvals else federation.version_statuses)
+    if not keeps_approvals:
+        changed = _remove_approvals(transaction, keep_deployable_origins(changed), changed.version_statuses)
     transaction.put_federation(
         federation, changed.model_copy(update={"suspended_members": federation.members})
     )

@@ -9,10 +9,10 @@ from async_lru import alru_cache
 from fedmerge.rounds.history.reader import PageLostError
 from fedmerge.rounds.merge_requests import read_version_request
 from fedmerge.rounds.records import Federation
-from fedmerge.rounds.removal.expiry import find_required_versions, list_merges
+from fedmerge.rounds.removal.kept_versions import find_kept_versions, list_merges
 from fedmerge.rounds.repository import Repository
+from fedmerge.rounds.required_objects import find_required_objects
 from fedmerge.rounds.retention import Retention, get_retention_key
-from fedmerge.rounds.versions import read_version
 
 
 class ObjectSets(NamedTuple):
@@ -23,7 +23,6 @@ class ObjectSets(NamedTuple):
 class ExpiredObjectFinder:
     def __init__(self, repository: Repository) -> None:
         self._repository = repository
-        self._get_file_ids = alru_cache(None)(self._read_file_ids)
         self._get_input_ids = alru_cache(None)(self._read_input_ids)
         self._results: dict[str, tuple[Federation, Retention, ObjectSets]] = {}
 
@@ -60,17 +59,13 @@ class ExpiredObjectFinder:
                 (kept_ids if number in kept_merges else all_ids).update(
                     await self._get_input_ids(name, number)
                 )
-        oldest = retention.find_oldest_recent_version(federation)
-        required = await find_required_versions(self._repository, federation, retention)
-        for number in (n for n in federation.list_version_numbers() if not retention.is_removed(n)):
-            is_kept = number >= oldest or number in required or retention.keep_versions == "all"
-            (kept_ids if is_kept else all_ids).update(await self._get_file_ids(name, number))
-        return ObjectSets(kept_ids, all_ids - kept_ids)
-
-    async def _read_file_ids(self, name: str, number: int) -> tuple[str, ...]:
-        version = await read_version(self._repository, name, number)
-        source_ids = version.model_layout.source_ids if version.model_layout else ()
-        return *version.object_ids.values(), *source_ids
+        required = await find_required_objects(self._repository, name)
+        kept_versions = await find_kept_versions(self._repository, federation, retention)
+        # A version that was published after the read of ``federation`` is recent.
+        latest = max(federation.list_version_numbers(), default=-1)
+        kept_versions.update(number for number in required.files if number > latest)
+        kept_ids |= required.list_file_ids(kept_versions) | required.configuration_ids
+        return ObjectSets(kept_ids, (all_ids | required.list_file_ids()) - kept_ids)
 
     async def _read_input_ids(self, name: str, number: int) -> tuple[str, ...]:
         federation = await self._repository.read_federation(name)

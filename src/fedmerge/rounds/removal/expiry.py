@@ -3,18 +3,14 @@
 from functools import partial
 
 from fedmerge.archive.records import ARCHIVE_KEY
-from fedmerge.rounds import merge_requests, uploads
 from fedmerge.rounds.administration.retention import prune_inputs
-from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.records import Federation, Version
+from fedmerge.rounds.removal.kept_versions import find_kept_versions, list_merges
 from fedmerge.rounds.removal.version_files import delete_version_file
 from fedmerge.rounds.repository import Repository, Transaction
-from fedmerge.rounds.retention import Retention, get_retention_key, list_base_versions, read_retention
-from fedmerge.rounds.review.refits import find_refitting_version
-from fedmerge.rounds.versions import read_version
+from fedmerge.rounds.required_objects import find_required_objects
+from fedmerge.rounds.retention import Retention, get_retention_key, read_retention
+from fedmerge.rounds.version_state import RemovedVersions
 from fedmerge.storage.object_index import OBJECT_PREFIX, is_tombstone
-
-_KEPT_APPROVAL_COUNT = 2  # The withdrawal of the deployed version deploys the previous one.
 
 
 async def apply_retention(repository: Repository, name: str) -> None:
@@ -36,57 +32,31 @@ async def _expire_inputs(transaction: Transaction, name: str) -> None:
 
 async def _expire_versions(transaction: Transaction, repository: Repository, name: str) -> None:
     """A rollback or an approval changes the federation's record, which makes this transaction start again."""
-    if await transaction.read_entry(ARCHIVE_KEY.path):
-        return
     federation, retention = await transaction.read_federation(name), await read_retention(transaction, name)
-    oldest = retention.find_oldest_recent_version(federation)
-    candidates = {n for n in federation.list_version_numbers() if n < oldest and not retention.is_removed(n)}
-    if retention.keep_versions == "all" or not candidates:
-        return
-    required = await find_required_versions(repository, federation, retention)
-    if candidates - required:
-        spared = tuple(sorted(candidates & required))
+    stored = {n for n in federation.list_version_numbers() if not retention.is_removed(n)}
+    # An earlier release writes no ``removed_versions``, without which the kept versions would be wrong.
+    is_current = federation.removed_versions == _copy_removed_versions(retention)
+    may_remove = is_current and not await transaction.read_entry(ARCHIVE_KEY.path)
+    if may_remove and (expired := stored - await find_kept_versions(repository, federation, retention)):
+        oldest = retention.find_oldest_recent_version(federation)
+        spared = tuple(sorted(number for number in stored - expired if number < oldest))
         changes = {"oldest_kept_version": oldest, "spared_versions": spared, "has_undeleted_files": True}
-        transaction.put_record(get_retention_key(name), retention.model_copy(update=changes))
-        transaction.add_audit_entry("versions_removed", name, versions=[*sorted(candidates - required)])
+        retention = retention.model_copy(update=changes)
+        transaction.put_record(get_retention_key(name), retention)
+        transaction.add_audit_entry("versions_removed", name, versions=[*sorted(expired)])
+    if (removed := _copy_removed_versions(retention)) != federation.removed_versions:
+        transaction.put_federation(federation, federation.model_copy(update={"removed_versions": removed}))
 
 
-async def find_required_versions(
-    repository: Repository, federation: Federation, retention: Retention
-) -> set[int]:
-    """Return the versions that members deploy, or that a withdrawal, the round's merge or a replay needs."""
-    name, numbers = federation.name, federation.list_version_numbers()
-    approved = [n for n in numbers[::-1] if federation.get_version_status(n) == "approved"]
-    origins = [*dict.fromkeys(map(federation.get_origin, approved)), 0][:_KEPT_APPROVAL_COUNT]
-    if (best := federation.get_best_number()) is not None:
-        origins.append(federation.get_origin(best))
-    required = {number for number in numbers if federation.get_origin(number) in origins}
-    for number in required.intersection(approved):
-        required.add(
-            await find_refitting_version(partial(read_version, repository), federation, number) or number
-        )
-    for participation in await repository.list_participations(name, federation.round.number):
-        for reference in filter(None, (*participation.pending, participation.accepted)):
-            required.add((await uploads.read_upload(repository, name, reference.upload_id)).base_version)
-    # A member needs the base of its update to compare that with the latest version.
-    merge_count = 1 if retention.keep_inputs == "all" else retention.keep_inputs
-    for number in list_merges(federation)[-merge_count:]:
-        request = await merge_requests.read_version_request(repository, federation, number)
-        required.update(list_base_versions(request), [number])
-    return required
+def _copy_removed_versions(retention: Retention) -> RemovedVersions:
+    return RemovedVersions(
+        oldest_kept_version=retention.oldest_kept_version, spared_versions=retention.spared_versions
+    )
 
 
 async def _delete_files(repository: Repository, name: str, retention: Retention) -> None:
-    """A later version shares objects only with a version that is not removed, so this listing suffices."""
-    versions = await repository.list_records(FederationKeys(name).version_prefix, Version)
-    removed_ids, kept_ids = set[str](), set[str]()
-    for version in versions.values():
-        object_ids = removed_ids if retention.is_removed(version.manifest.version) else kept_ids
-        object_ids.update(
-            version.object_ids.values(), version.model_layout.source_ids if version.model_layout else ()
-        )
-
-    has_pages = bool(await repository.history.list_pages(name))
+    required = await find_required_objects(repository, name)
+    kept_ids, has_pages = required.list_file_ids(), bool(await repository.history.list_pages(name))
 
     async def delete_file(transaction: Transaction, object_id: str) -> None:
         entry = await transaction.read_entry(OBJECT_PREFIX + object_id)
@@ -101,10 +71,6 @@ async def _delete_files(repository: Repository, name: str, retention: Retention)
                 get_retention_key(name), retention.model_copy(update={"has_undeleted_files": False})
             )
 
-    for object_id in removed_ids - kept_ids:
+    for object_id in required.removed_ids:
         await repository.run_transaction(partial(delete_file, object_id=object_id))
     await repository.run_transaction(finish_deletion)
-
-
-def list_merges(federation: Federation) -> list[int]:
-    return [n for n in federation.list_version_numbers() if n and federation.get_origin(n) == n]

@@ -1,6 +1,6 @@
 """Carries out the ``Deletion`` records. Every step can be repeated, by any number of coordinators.
 
-A record that names an object is deleted in the transaction that writes the object's tombstone, so a crash
+A record that names an object is deleted with or after the write of the object's tombstone, so a crash
 leaves no chunk without a record.
 """
 
@@ -14,15 +14,15 @@ from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MAX_TRANSACTION_OPERATIONS, Delete, Entry, Put
 from fedmerge.protocol.deletion_messages import DeletionStatus
 from fedmerge.rounds import uploads
-from fedmerge.rounds.history.pages import find_page_object_id
+from fedmerge.rounds.configuration_files import find_configuration_object_id
 from fedmerge.rounds.keys import DELETION_PREFIX, FederationKeys, get_deletion_key
-from fedmerge.rounds.records import Deletion, ReferenceFile, Upload, Version, get_public_name
+from fedmerge.rounds.records import Deletion, Upload, get_public_name
 from fedmerge.rounds.recovery.continuation import has_lost_metadata
 from fedmerge.rounds.removal import cleanup
 from fedmerge.rounds.removal.confirmations import get_cleared_key, read_confirmations
 from fedmerge.rounds.removal.version_files import delete_version_file
 from fedmerge.rounds.repository import Repository, Transaction
-from fedmerge.rounds.specs import get_spec_record_key
+from fedmerge.rounds.required_objects import find_required_objects
 from fedmerge.storage.collection import delete_uncommitted_object
 from fedmerge.storage.holds import find_oldest_hold
 from fedmerge.storage.object_index import ORPHAN_DELETION_KEY, UNCOMMITTED_PREFIX, build_deletion
@@ -114,33 +114,24 @@ async def _purge_unrecorded_objects(repository: Repository, deletion_id: str) ->
 
 
 async def _purge_federation(repository: Repository, deletion: Deletion) -> None:
-    keys, spec_key = FederationKeys(deletion.federation), get_spec_record_key(deletion.federation, "")
+    keys = FederationKeys(deletion.federation)
 
     async def delete_entry(transaction: Transaction, entry: Entry) -> None:
         if entry.key.startswith(keys.upload_prefix):
             uploads.delete_upload_data(
                 transaction, deletion.federation, entry.key.removeprefix(keys.upload_prefix)
             )
-        elif entry.key.startswith(keys.version_prefix):
-            version = Version.decode_stored(entry.value)
-            for object_id in version.object_ids.values():
-                await delete_version_file(transaction, object_id)
-        elif entry.key.startswith((keys.reference_prefix, keys.attachment_prefix)):
-            transaction.include_operations(
-                *build_deletion(ReferenceFile.decode_stored(entry.value).object_id)
-            )
-        elif page_object_id := find_page_object_id(entry):
-            transaction.include_operations(*build_deletion(page_object_id))
-        elif entry.key.startswith(spec_key.path) and (
-            spec_object_id := spec_key.decode_record(entry.value).object_id
-        ):
-            transaction.include_operations(*build_deletion(spec_object_id))
+        elif object_id := find_configuration_object_id(entry):
+            transaction.include_operations(*build_deletion(object_id))
         transaction.include_operations([], [Delete(entry.key)])
 
     if initial_version := await repository.read_record(keys.get_version_key(0)):
         await cleanup.delete_staged_models(
             repository, deletion.requested_at, initial_version.manifest.model_digest
         )
+    required = await find_required_objects(repository, deletion.federation)
+    file_ids = sorted(required.list_file_ids() | required.removed_ids)
+    await _apply_in_batches(repository, delete_version_file, file_ids)
     # The uploads are first, so that the last listing does not load their descriptors.
     for prefix in (keys.upload_prefix, keys.replay_prefix, keys.data_prefix):
         await _apply_in_batches(

@@ -32,7 +32,8 @@ async def find_refitting_version(
     for successor, base in pairwise(reversed(federation.list_version_numbers())):
         if federation.get_origin(base) == origin and federation.get_version_status(successor) != "withdrawn":
             version = await read_version(federation.name, successor)
-            if version.manifest.refitted_classifier_digest is not None:
+            is_stored = not federation.removed_versions.is_removed(successor)
+            if is_stored and version.manifest.refitted_classifier_digest is not None:
                 return successor
     return None
 

@@ -40,10 +40,14 @@ def assign_best_origin(federation: Federation, origin: int, refit_version: int |
 
 
 def revert_withdrawn_best_refit(federation: Federation) -> Federation:
-    """Return to the last best model that did not win with the classifier of a withdrawn version."""
+    """Return to the last stored best model that did not win with the classifier of a withdrawn version."""
     sources = federation.best_refit_versions
     excluded = {key for key, value in sources.items() if federation.get_version_status(value) == "withdrawn"}
-    origins = (origin for origin in reversed(federation.list_best_origins()) if origin not in excluded)
+    origins = (
+        origin
+        for origin in reversed(federation.list_best_origins())
+        if origin is None or not (origin in excluded or federation.is_model_removed(origin))
+    )
     return federation.replace_best_origin(next(origins, None))
 
 
@@ -115,7 +119,9 @@ async def change_status(
     With an unconfirmed clock, a withdrawal gets ``lease_time``, but follows the latest version's publication.
     """
     federation = await transaction.read_federation(name)
-    origin = federation.get_origin(number)
+    origin, retention = federation.get_origin(number), await read_retention(transaction, name)
+    if request.status == "approved":
+        retention.check_not_removed(number)
     best_number = federation.get_best_number()
     becomes_best = request.status == "approved" and (best_number is None or number > best_number)
     is_conditional = origin == 0 and federation.initial_refit_version is not None
@@ -145,8 +151,8 @@ async def change_status(
             changed = changed.replace_best_origin(None)
         else:
             changed = assign_best_origin(changed, changed.get_origin(successor))
-    retention = await read_retention(transaction, name)
-    retention.check_not_removed(changed.get_best_number(), changed.get_reference_number())
+    # A coordinator of an earlier release does not update ``removed_versions``.
+    retention.check_not_removed(changed.get_best_number())
     _add_status_event(
         transaction, name, request.status, [origin], f"The operator decided it. {request.reason}".strip()
     )
