@@ -45,6 +45,7 @@ from fedmerge.rounds.previous_rejection import read_previous_rejection
 from fedmerge.rounds.records import Federation, StagedModelRecord, get_public_name
 from fedmerge.rounds.recovery import suspension
 from fedmerge.rounds.repository import Transaction
+from fedmerge.rounds.retention import read_retention
 from fedmerge.rounds.status import describe_federation
 from fedmerge.storage.collection import delete_uncommitted_object
 from fedmerge.storage.object_index import UNCOMMITTED_PREFIX, build_commit
@@ -141,6 +142,9 @@ async def change_federation(call: Call) -> FederationInfo:
 
     async def write_change(transaction: Transaction, name: str) -> Federation:
         await _require_supported_options(call, transaction, request)
+        if request.retention and (await read_retention(transaction, name)).keep_versions != "all":
+            # A coordinator of feature version 1 removes versions when a limit rises.
+            await call.require_upgraded(transaction, "a change of a retention policy", feature_version=2)
         return await federations.change_federation(transaction, name, request, reference_inputs, training)
 
     async with store_attachments(call.node, request.training) as training:

@@ -145,7 +145,7 @@ async def roll_back(call: Call) -> VersionInfo:
         lost = {s.object_id: {*s.missing_indices} for s in model.sources or [model] if s.is_declared_lost}
         if needs_any_chunk(model, lost):
             message = f"A restore lost the model of version {request.version}. Put back a copy of it first, "
-            raise ConflictError("version_lost", message + "with `fedmerge cluster repair --from-file`.")
+            raise ConflictError("model_lost", message + "with `fedmerge cluster repair --from-file`.")
     number = await call.run_federation_command(rollback.roll_back, request)
     return await _describe_changed_version(call, number)
 
