@@ -52,6 +52,17 @@ def test_rows_that_three_inputs_changed_and_unchanged_tensors_are_exact():
         np.testing.assert_array_equal(result.tensors[name], BASE[name])
 
 
+def test_row_of_the_mean_step_needs_four_changes():
+    """The model is a second equation, with which one of three contributors could solve for the other two."""
+    changes = np.array([create_change(member) for member in range(6)])
+    changes[3:, 20:40], changes[4:, 40:] = 0, 0
+    expected = changes.mean(axis=0)
+    expected[20:40] = 0
+    step = merge_changes(changes).mean_step.read_change(WEIGHT)
+    np.testing.assert_allclose(step, expected, atol=np.abs(expected).max() / 250)
+    assert not step[20:40].any()
+
+
 def test_class_of_one_member_is_hidden_as_by_a_third_input_of_the_least_weight():
     names = create_class_names(100)
     spec, generator = create_mlp_spec((128, 100), class_names=names), np.random.default_rng(0)

@@ -83,7 +83,7 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
             if supports_discriminant(plan, component) and measurement:
                 reference_tasks = _build_reference_tasks(measurement, candidate_keys)
             other_names = list(candidate_keys if reference_tasks else ())
-            preparer = InputPreparer(plan, rules.parameters, alignment, outlier_key, component, other_names)
+            preparer = InputPreparer(plan, rules, alignment, outlier_key, component, other_names)
             tasks += [*reference_tasks, *_build_scoring_tasks(preparer, rules, reference_tasks)]
             objective_keys.append(tasks[-1].key)
         if is_omitted:

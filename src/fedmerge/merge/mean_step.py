@@ -1,6 +1,6 @@
 """Computes the mean step u = Σ n_k (w_k - base), which members use for momentum and drift correction.
 
-The model and u are two equations in the inputs, so u needs one input more than a model does.
+The model and u are two equations in the inputs, so each row of u needs one change more than a model's.
 """
 
 from collections.abc import Sequence
@@ -23,6 +23,7 @@ from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan
 from fedmerge.merge.kernels.averaging import BATCH_SIZE, add_differences, create_permuted_matrix
 from fedmerge.merge.parallel import map_row_blocks
+from fedmerge.merge.rare_changes import count_changes
 from fedmerge.merge.shares import find_hiding_inputs
 
 MIN_AVERAGED_COUNT = 4
@@ -65,7 +66,10 @@ def compute_mean_step(inputs: AlignedInputs, component: Component) -> Arrays:
         if is_fitted and name in plan.spec.class_tensor_names:
             arrays[SCALES_PREFIX + name] = np.zeros(shape[:1], np.float32)
         else:
-            arrays |= quantize_change(name, sum_changes(inputs, inputs.indices, name).reshape(shape))
+            change = sum_changes(inputs, inputs.indices, name).reshape(shape)
+            if min_count := inputs.parameters.min_mean_step_change_count:
+                np.atleast_1d(change)[count_changes(inputs, name, slice(None), min_count)[1] < min_count] = 0
+            arrays |= quantize_change(name, change)
     return arrays
 
 

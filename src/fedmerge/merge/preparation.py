@@ -18,6 +18,7 @@ from fedmerge.merge.outliers.exclusive_classes import hide_unusable_rows
 from fedmerge.merge.outliers.tasks import SINGLE_CLASSES_KEY, TRAINED_BACKBONE_KEY
 from fedmerge.merge.permutation import find_common_permutations, get_tensor_groups, is_identity
 from fedmerge.merge.rare_changes import hide_rare_changes, measure_withheld_mismatch
+from fedmerge.merge.rules import MergeRules
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
 from fedmerge.merge.step import scale_changes
 from fedmerge.merge.subset import SubsetContext, select_inputs
@@ -50,7 +51,7 @@ class InputPreparer:
     def __init__(
         self,
         plan: MergePlan,
-        parameters: AveragingParameters,
+        rules: MergeRules,
         alignment: Alignment,
         outlier_key: str,
         component: Component,
@@ -58,7 +59,7 @@ class InputPreparer:
     ) -> None:
         """The component's term also depends on the unit order of the tensors ``other_names``."""
         self.plan, self.component, self.outlier_key = plan, component, outlier_key
-        self._parameters, self._alignment = parameters, alignment
+        self._rules, self._alignment = rules, alignment
         self._groups = get_tensor_groups(
             plan.spec.tensors_by_name[name] for name in (*component.tensor_names, *other_names)
         )
@@ -85,7 +86,7 @@ class InputPreparer:
         outliers, indices = context.get_result(self.outlier_key), self._list_accepted_inputs(context)
         factors = outliers["weight_factors"][indices].tolist()
         stored = replace(
-            read_accepted_inputs(self.plan, self._parameters, outliers, context),
+            read_accepted_inputs(self.plan, self._rules.parameters, outliers, context),
             permutations=[self._alignment.read_permutations(context, i, self._groups) for i in indices],
         )
         inputs = self._define_term(self._resolve_bases(stored, factors), factors)
@@ -107,7 +108,8 @@ class InputPreparer:
         """The classifier does that only in those of its tasks that read all of the inputs' rows."""
         if supports_discriminant(self.plan, self.component):
             return inputs
-        return hide_rare_changes(inputs, self.component.tensor_names)
+        names = self.component.tensor_names
+        return hide_rare_changes(self._rules.withhold_buffers(inputs, names), names)
 
     def _define_term(self, inputs: AlignedInputs, weight_factors: Sequence[float]) -> AlignedInputs:
         """Decide every property of J that depends on which tensors are equal."""

@@ -40,7 +40,7 @@ def hide_rare_changes(
         if not tensor.has_importance:
             buffers |= _round_buffer(inputs, tensor.name)
             continue
-        counts, hiding_counts = _count_changes(inputs, tensor.name, rows)
+        counts, hiding_counts = count_changes(inputs, tensor.name, rows, MIN_CONTRIBUTOR_COUNT)
         is_class_tensor = tensor.name in inputs.plan.spec.class_tensor_names
         # A hidden row without a change is withheld too, or the result would show that a row has one.
         is_exposed = (hiding_counts < MIN_CONTRIBUTOR_COUNT) & ((counts > 0) | (not is_class_tensor))
@@ -81,14 +81,14 @@ def _read_base_rows(inputs: AlignedInputs, index: int, name: str, rows: Array) -
     return base if columns is None else base.take(np.argsort(columns, kind="stable"), 1)
 
 
-def _count_changes(inputs: AlignedInputs, name: str, rows: slice) -> tuple[Array, Array]:
-    """Return how many inputs changed each row, and how many without a strong discount. Both stop at three."""
+def count_changes(inputs: AlignedInputs, name: str, rows: slice, max_count: int) -> tuple[Array, Array]:
+    """Return how many inputs changed each row, and how many without a strong discount, to ``max_count``."""
     tensor, is_hiding = inputs.get_tensor_spec(name), find_hiding_inputs(inputs.shares)
     counts, hiding_counts = np.zeros((2, math.prod(tensor.shape[:1])), int)
     selected = np.arange(counts.size)[rows]
     for block in list_row_blocks(selected.size, math.prod(tensor.shape[1:]), size_multiple=4):
         undecided = selected[block]
-        for index in inputs.indices:  # Usually three inputs decide every row.
+        for index in inputs.indices:  # Usually the first inputs decide every row.
             order = compute_axis_index(tensor, 0, inputs.permutations[index])
             if not (held := inputs.select_held_rows(index, name, undecided)).size:
                 continue
@@ -96,7 +96,7 @@ def _count_changes(inputs: AlignedInputs, name: str, rows: slice) -> tuple[Array
             is_changed = (values != _read_base_rows(inputs, index, name, held)).any(axis=1)
             counts[held] += is_changed
             hiding_counts[held] += is_changed & is_hiding[index]
-            if not (undecided := undecided[hiding_counts[undecided] < MIN_CONTRIBUTOR_COUNT]).size:
+            if not (undecided := undecided[hiding_counts[undecided] < max_count]).size:
                 break
     return counts, hiding_counts
 

@@ -38,6 +38,9 @@ class AveragingParameters:
     classifier_error_weight: float = 4.0
     """The weight of the predicted error in a fitted classifier's term, beside a distance of at most 1."""
 
+    min_mean_step_change_count: int = 4
+    """A row of the mean step is 0 unless this many inputs without a strong discount changed it."""
+
     def adapt_to_missing_base(self) -> Self:
         """Without a base there is no drift over rounds to damp."""
         return replace(

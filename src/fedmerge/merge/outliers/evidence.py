@@ -28,6 +28,8 @@ class Measurements:
     statistics: Array
     """(S, K, 3): the size of a BatchNorm's running means and variances, and of the move that a feature map
     predicts. The columns are that size, the same for the input's base or 0, and a size that does no harm."""
+    has_changed_statistics: Array
+    """Whether an input changed any running statistic."""
     norms: Array
     """‖w‖ over all parameters."""
     base_norms: Array

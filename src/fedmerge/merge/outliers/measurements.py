@@ -10,7 +10,7 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import FEATURE_MAP_KEYS, OVERCONFIDENCE_KEY, WEIGHT_PREFIX
-from fedmerge.merge.averaging.batch_norm import has_statistics
+from fedmerge.merge.averaging.batch_norm import get_statistic_names, has_statistics
 from fedmerge.merge.averaging.buffers import is_discrete
 from fedmerge.merge.averaging.class_statistics import list_classifier_reads
 from fedmerge.merge.averaging.components import Component
@@ -82,10 +82,11 @@ def measure_component(inputs: AlignedInputs, component: Component) -> Arrays:
     buffers. A layer with class statistics has the magnitudes of its inputs in ``measure_class_statistics``.
     ``statistics`` (S, K, 3) is that of ``Measurements``.
     The model's first layer adds ``data_magnitudes`` (K,), the root mean square of its inputs.
+    ``changed_statistics`` (R, K) marks the inputs that changed each running statistic.
     """
     plan, input_count = inputs.plan, len(inputs.indices)
     layers, sizes, is_classifier, row_counts, fractions, magnitudes, buffers = [], [], [], [], [], [], []
-    statistics, data = [], Arrays()
+    statistics, changed_statistics, data = [], [], Arrays()
     for layer in component.layers:
         tensors = [inputs.get_tensor_spec(name) for name in list_parameter_names(plan, layer)]
         if names := [tensor.name for tensor in tensors if tensor.element_count]:
@@ -103,6 +104,7 @@ def measure_component(inputs: AlignedInputs, component: Component) -> Arrays:
             magnitudes.append(np.sqrt(squared_means + variances))
             statistics.append(np.column_stack([np.sqrt(squared_means), np.sqrt(variances[:, NORM]) / 2]))
             statistics.append(np.column_stack([variances, np.zeros(input_count)]))
+            changed_statistics += [_find_changing_inputs(inputs, n) for n in get_statistic_names(layer)]
     for tensor in map(inputs.get_tensor_spec, component.tensor_names):
         if tensor.role == "buffer" and not is_discrete(tensor):
             # A mask may hold the least float, and buffers take no part in products.
@@ -116,7 +118,21 @@ def measure_component(inputs: AlignedInputs, component: Component) -> Arrays:
         "buffers": np.array(buffers).reshape(-1, input_count, 2),
         "magnitudes": np.array(magnitudes).reshape(-1, input_count, 2),
         "statistics": np.array(statistics).reshape(-1, input_count, 3),
+        "changed_statistics": np.array(changed_statistics, bool).reshape(-1, input_count),
     }
+
+
+def _find_changing_inputs(inputs: AlignedInputs, name: str) -> list[bool]:
+    """Return whether each input's vector ``name`` has other values than its base's, in any unit order."""
+
+    def read_sorted(index: int) -> Array:
+        return np.sort(inputs.context.read_tensor(index, WEIGHT_PREFIX + name).astype(np.float64))
+
+    bases = {index: read_sorted(index) for index in list_base_indices(inputs.plan)}
+    return [
+        base_index is None or not np.array_equal(read_sorted(index), bases[base_index])
+        for index, base_index in enumerate(map(inputs.plan.get_base_index, inputs.indices))
+    ]
 
 
 def _measure_row_fraction(inputs: AlignedInputs, index: int, name: str) -> float:

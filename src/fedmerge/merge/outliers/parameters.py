@@ -27,3 +27,6 @@ class OutlierParameters:
     """Class statistics are ignored if their means are this much longer than the median input's."""
     max_tested_class_count: int = 512
     max_label_peer_count: int = 6
+
+    withholds_statistics: bool = True
+    """Whether running statistics that one or two inputs changed keep the base's values."""

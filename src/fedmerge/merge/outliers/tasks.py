@@ -149,7 +149,7 @@ def _weigh_inputs(
         message = create_report(0.0, faults.min()).message
         raise InvalidInputError(ALL_REJECTED_CODE, f"Every update of the round is faulty. {message}")
     step = compute_step(measured, factors, _read_noise_variances(plan, context), parameters)
-    if has_fitted_classifier(plan) and _is_backbone_withheld(plan, measured, factors):
+    if has_fitted_classifier(plan) and _is_backbone_withheld(plan, measured, factors, parameters):
         step = min(step, _WITHHELD_STEP)
     pooled_scale = pool_input_scales(_read_scalars(plan, context, INPUT_SCALE_KEY)[factors > 0])
     classes = context.get_result(_CLASSES_KEY) if _CLASSES_KEY in keys else {}
@@ -166,15 +166,16 @@ def _may_train_backbone(plan: MergePlan) -> bool:
     return plan.has_base and not is_omitted_by_all(plan, names.difference(plan.spec.class_tensor_names))
 
 
-def _is_backbone_withheld(plan: MergePlan, measured: Measurements, factors: Array) -> bool:
-    """The version then has the base's backbone, so the inputs' feature maps must not move the classes.
-
-    Running statistics are not withheld, and a step that kept the base's would cost up to 10 points.
-    """
-    if not plan.has_base or any(tensor.role == "running_mean" for tensor in plan.spec.tensors):
+def _is_backbone_withheld(
+    plan: MergePlan, measured: Measurements, factors: Array, parameters: OutlierParameters
+) -> bool:
+    """The version then has the base's backbone, so the inputs' feature maps must not move the classes."""
+    has_statistics = any(tensor.role == "running_mean" for tensor in plan.spec.tensors)
+    if not plan.has_base or (has_statistics and not parameters.withholds_statistics):
         return False
-    is_trained = measured.has_trained_backbone[factors > 0]
-    return bool(0 < np.count_nonzero(is_trained) < MIN_CONTRIBUTOR_COUNT <= is_trained.size)
+    masks = (measured.has_trained_backbone, measured.has_changed_statistics)
+    change_count = max(np.count_nonzero(mask[factors > 0]) for mask in masks)
+    return bool(0 < change_count < MIN_CONTRIBUTOR_COUNT <= np.count_nonzero(factors))
 
 
 def _read_noise_variances(plan: MergePlan, context: TaskContext) -> Array:
@@ -214,6 +215,7 @@ def _collect_measurements(plan: MergePlan, keys: Sequence[str], context: TaskCon
         magnitude_floors=np.r_[layer_floors, np.ones(len(activations)), np.full(len(buffers), np.inf)],
         is_activation=np.repeat([False, True, False], [len(layers), len(activations), len(buffers)]),
         statistics=concatenate_results("statistics"),
+        has_changed_statistics=np.asarray(concatenate_results("changed_statistics").any(axis=0)),
         norms=np.sqrt(sum_rows(squares[..., NORM])),
         base_norms=np.sqrt(sum_rows(squares[..., BASE_NORM])),
         hidden_norms=np.sqrt(sum_rows(hidden[..., NORM])),

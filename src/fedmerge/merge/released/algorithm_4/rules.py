@@ -1,12 +1,18 @@
 """Selects algorithm 4's own steps and parameters."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
+from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.classifier.parameters import ClassifierParameters
+from fedmerge.merge.outliers.parameters import OutlierParameters
 from fedmerge.merge.released.algorithm_4.classifier import merge_classifier
 from fedmerge.merge.rules import MergeRules
 
+_AVERAGING_PARAMETERS = AveragingParameters(min_mean_step_change_count=0)
 _CLASSIFIER_PARAMETERS = ClassifierParameters(merge_classifier=merge_classifier)
+_OUTLIER_PARAMETERS = OutlierParameters(withholds_statistics=False)
 
 
 @dataclass(frozen=True)
@@ -14,3 +20,8 @@ class Algorithm4Rules(MergeRules):
     """Overrides each rule that a later algorithm has changed."""
 
     classifier_parameters: ClassifierParameters = _CLASSIFIER_PARAMETERS
+    parameters: AveragingParameters = _AVERAGING_PARAMETERS
+    outlier_parameters: OutlierParameters = _OUTLIER_PARAMETERS
+
+    def withhold_buffers(self, inputs: AlignedInputs, names: Sequence[str]) -> AlignedInputs:
+        return inputs
