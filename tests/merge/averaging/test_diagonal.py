@@ -3,6 +3,7 @@ import pytest
 
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.update_schema import DRIFT_CORRECTED_KEY
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.merge.released.algorithms_1_2.algorithm_1 import SAMPLE_COUNT_CAP
 from tests.merge.averaging.support import (
     SHARES,
@@ -143,6 +144,6 @@ def test_inputs_that_correct_their_drift_are_averaged_with_a_larger_damping(corr
     base = {name: stack_arrays(members, f"weight/{name}").mean(axis=0).astype(np.float32) for name in names}
     for member in members[:corrected_count]:
         member[DRIFT_CORRECTED_KEY] = np.array(True)
-    result = merge_members(spec, members, [100] * 3, base)
+    result = merge_members(spec, members, [100] * 3, base, NEWEST_ALGORITHM_VERSION)
     expected, _ = compute_reference(members, names, np.full(3, 1 / 3), damping)
     np.testing.assert_allclose(flatten_tensors(result, names), expected, atol=1e-6)

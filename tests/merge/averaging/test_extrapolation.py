@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from fedmerge.formats.spec import LayerSpec, ModelSpec
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from tests.merge.averaging.support import (
     create_batch_norm_spec,
     create_linear_spec,
@@ -26,7 +27,7 @@ def create_round(spec, importance="kronecker"):
 
 
 def merge_with_base(spec, members, base, sample_count=10_000):
-    return merge_members(spec, members, [sample_count] * 3, base).tensors
+    return merge_members(spec, members, [sample_count] * 3, base, NEWEST_ALGORITHM_VERSION).tensors
 
 
 def extrapolate_weight(weight, base_weight, moment, factor=1.0):
