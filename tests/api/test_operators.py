@@ -6,6 +6,7 @@ import stat
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from safetensors.numpy import save_file
 
 from fedmerge import AuthenticationError, Client, ConflictError, PermissionDeniedError
 from fedmerge.client import OperatorClient
@@ -16,7 +17,7 @@ from fedmerge.membership.records import build_record_writes, read_node_records
 from fedmerge.protocol.access_messages import NewOperator
 from fedmerge.protocol.archive_messages import ArchiveSettings
 from fedmerge.protocol.routes import ROUTES
-from tests.api.federation import SPEC, Federation, get_error
+from tests.api.federation import SPEC, Federation, create_tensors, get_error
 from tests.support.cluster import FaultCluster
 from tests.support.commands import assert_command_fails, run_command, run_json_command
 from tests.support.operators import add_operator, get_states
@@ -205,15 +206,52 @@ def test_command_with_a_retention_policy_changes_nothing_before_the_second_admin
     change = {"deadline_seconds": 60, "training_config": {"rate": 1}, "keep_inputs": 1}
     info = second.get_federation()
     assert_awaits_second_admin(first.change_federation, **change)
+    for difference in ({"deadline_seconds": 61}, {"training_config": {"rate": 2}}, {"quorum": 3}):
+        assert_awaits_second_admin(second.change_federation, **change | difference)
     assert second.get_federation() == info
+    assert "deadline_seconds=60" in AccessClient(second).list_operators().pending_actions[0].action
     info = second.change_federation(**change)
     assert (info.deadline_seconds, info.training_config_revision) == (60, 1)
 
     creation = ("other", SPEC, list("abc"), 3, 3600, tmp_path / "other")
-    assert_awaits_second_admin(first.create_federation, *creation, keep_versions=2)
+    paths = [tmp_path / f"{seed}.safetensors" for seed in range(2)]
+    for seed, path in enumerate(paths):
+        save_file(create_tensors(seed), path)
+    assert_awaits_second_admin(first.create_federation, *creation, paths[0], keep_versions=2)
+    assert_awaits_second_admin(second.create_federation, *creation, paths[1], keep_versions=2)
+    other_members = ("other", SPEC, list("abd"), *creation[3:])
+    assert_awaits_second_admin(second.create_federation, *other_members, paths[0], keep_versions=2)
     assert list(second.list_federations()) == [federation.name]
-    second.create_federation(*creation, keep_versions=2)
+    second.create_federation(*creation, paths[0], keep_versions=2)
     assert second.get_retention().keep_versions == 2
+
+
+def test_request_beyond_the_limit_is_refused_and_evicts_no_other(start_cluster, tmp_path):
+    federation = Federation(start_cluster(node_count=2), tmp_path)
+    second = federation.operator
+    first = add_operator(second, "ana", "admin", tmp_path, federation.name)
+    AccessClient(second).change_policy(requires_second_admin=True)
+    for count in range(1, 257):
+        assert_awaits_second_admin(first.change_retention, keep_inputs=count)
+    with pytest.raises(ConflictError, match="too_many_pending_actions"):
+        first.change_retention(keep_inputs=257)
+    assert_awaits_second_admin(second.change_retention, keep_inputs=300)
+    assert second.change_retention(keep_inputs=1).keep_inputs == 1
+
+
+def test_repeated_registration_of_a_token_sets_its_lifetime(start_cluster):
+    operator = OperatorClient(start_cluster(node_count=2).operator_config_path)
+
+    def register_token(lifetime_seconds):
+        listing = AccessClient(operator).register_token("ana", "admin", "1" * 64, lifetime_seconds)
+        return listing.operators[-1].expires_at
+
+    assert register_token(None) is None
+    expiry = register_token(3600)
+    lifetime = expiry - operator.list_audit_entries()[-1].time
+    assert lifetime.total_seconds() == pytest.approx(3600, abs=1)
+    entry_count = len(operator.list_audit_entries())
+    assert (register_token(3600), len(operator.list_audit_entries())) == (expiry, entry_count)
 
 
 def test_one_admin_keeps_an_upload_out_of_a_round_and_its_member_sends_it_again(start_cluster, tmp_path):

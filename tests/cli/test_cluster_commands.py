@@ -83,6 +83,7 @@ def test_member_list_file_may_come_from_windows():
         ("invalid_name", "'b c'", "refused", "--members=a,b c"),
         ("invalid_request", "name", "a/b", "--quorum=2"),
         ("invalid_duration", "--deadline", "refused", "--deadline=36"),
+        ("invalid_duration", "months", "refused", "--deadline=3M"),
         ("invalid_file", "spec.json", "refused", "--initial-model=spec.json"),
     ],
 )

@@ -47,6 +47,7 @@ def test_init_writes_one_movable_bundle_per_host(tmp_path, host_count, voter_cou
         ("a,b", "too_few_hosts", "2 entries"),
         ("a,b,A", "duplicate_host", "twice"),
         ("a,b,../c", "invalid_host", "../c"),
+        ("a,b,fe80::1%eth0", "invalid_host", "scope id"),
         ("a,b,c:8440", "invalid_host", "--port"),
     ],
 )

@@ -2,9 +2,11 @@
 
 import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 from fedmerge import Update, UploadRejectedError, create_mlp_spec, merge_updates
 from fedmerge.formats.update_schema import list_expected_tensors
+from tests.api.federation import Federation, create_tensors, create_update
 from tests.support.federations import IMPORTANCE_KINDS
 from tests.support.training import TrainedFederation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
@@ -60,3 +62,17 @@ def test_round_in_which_every_update_exploded_is_delayed_until_they_are_correcte
     status = trained.operator.get_status()
     assert (status.latest_version, len(status.rejected_uploads)) == (0, 4)
     assert len(trained.run_round([0, 1, 2]).manifest.inputs) == 3
+
+
+def test_more_rejections_than_fit_into_one_transaction_all_take_effect(shared_cluster, tmp_path):
+    save_file(base := create_tensors(0), initial_path := tmp_path / "initial.safetensors")
+    members = [f"member-{index}" for index in range(110)]
+    federation = Federation(shared_cluster, tmp_path, members, quorum=105, initial_model=initial_path)
+    exploded = {name: 1e6 * array for name, array in base.items()}
+    receipts = {
+        name: client.upload(create_update(index, 0, exploded))
+        for index, (name, client) in enumerate(federation.members.items())
+    }
+    for name, receipt in receipts.items():
+        with pytest.raises(UploadRejectedError, match="all_inputs_rejected"):
+            federation.members[name].wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)

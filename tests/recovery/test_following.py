@@ -10,6 +10,7 @@ import pytest
 
 from fedmerge.client import OperatorClient
 from fedmerge.client.monitoring import MonitoringClient
+from fedmerge.cluster.administration import NodeAdministration
 from fedmerge.cluster.recovery.loading import read_snapshot
 from fedmerge.metadata.commit_log import DATABASE_NAME
 from fedmerge.metadata.keys import LEASE_PATH
@@ -55,6 +56,15 @@ def test_nothing_is_confirmed_or_revealed_while_only_one_log_is_writable(start_c
 
     block_directory(directories[0])
     assert federation.send("cancel_round", body={"reason": "first"}, round=1).status == 200
+    wait_until(lambda: federation.operator.get_cluster_status().fault_tolerance[0].survivable_count == 0)
+    assert "commit_logs" in federation.operator.get_cluster_status().fault_tolerance[0].limited_by
+
+    def end_wait(cause):
+        if "commit log of node node-1" in cause:
+            raise InterruptedError
+
+    with pytest.raises(InterruptedError):
+        NodeAdministration(federation.operator).wait_until_healthy(end_wait)
     block_directory(directories[1])
     response = federation.send("cancel_round", body={"reason": "second"}, round=2)
     assert get_error(response) == (503, "commit_log_unavailable")

@@ -46,14 +46,18 @@ _SECONDS_PER_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 
 
 def parse_duration(text: str, option_name: str) -> float:
-    """Convert ``90s``, ``15m``, ``36h`` or ``2d`` to a positive number of seconds."""
-    match = re.fullmatch(r"([0-9]{1,9}(?:\.[0-9]+)?) ?([smhd])", text.strip().lower())
+    """Convert ``90s``, ``15m``, ``36h`` or ``2d`` to a positive number of seconds.
+
+    ``M`` is refused, because other tools read it as months.
+    """
+    match = re.fullmatch(r"([0-9]{1,9}(?:\.[0-9]+)?) ?([smhdSHD])", text.strip())
     if match is None or float(match[1]) == 0:
         raise InvalidInputError(
             "invalid_duration",
-            f"{option_name} is {text!r}; expected a positive duration such as 90s, 15m, 36h or 2d.",
+            f"{option_name} is {text!r}; expected a positive duration such as 90s, 15m, 36h or 2d. "
+            "The unit m is minutes; give months in days.",
         )
-    return float(match[1]) * _SECONDS_PER_UNIT[match[2]]
+    return float(match[1]) * _SECONDS_PER_UNIT[match[2].lower()]
 
 
 def split_names(values: list[str] | None) -> list[str]:

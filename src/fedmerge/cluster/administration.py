@@ -158,6 +158,8 @@ def _describe_wait_cause(listing: NodeList) -> str:
             causes.append(f"Node {node.name} does not answer.")
         elif node.etcd_url and not node.is_voting:
             causes.append(f"The etcd member of node {node.name} does not vote.")
+        elif node.commit_log_error:
+            causes.append(f"The commit log of node {node.name} fails: {node.commit_log_error}")
     if not causes and listing.under_replicated_chunk_count:
         return (
             "Some chunks are not verified on two hosts. The nodes hash and repair their replicas, "

@@ -90,6 +90,11 @@ def _locate_address(host: str, port: int) -> NodeLocation:
             message = f"The host {host!r} is not a DNS name or an IP address. Set ports with --port."
             raise InvalidInputError("invalid_host", message) from None
         return NodeLocation(hostname[:_MAX_NAME_LENGTH], hostname, "0.0.0.0", port)
+    if "%" in host:
+        message = (
+            f"The host {host!r} has a scope id, which only one machine can resolve. Use a routable address."
+        )
+        raise InvalidInputError("invalid_host", message)
     if address.version == 6:
         name, wildcard = address.exploded.replace(":", "-"), "::"
     else:

@@ -1,7 +1,7 @@
 """Which failures the cluster should survive, and which it survives now. Pure functions."""
 
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from itertools import accumulate
 from typing import Literal
 
@@ -24,13 +24,16 @@ def assess_fault_tolerance(
     *,
     writable_names: Collection[str],
     voting_names: Collection[str],
+    logging_names: Collection[str],
+    required_log_count: int,
     min_host_count: int | None,
     min_zone_count: int | None,
 ) -> tuple[FaultTolerance, ...]:
     """Return one entry for hosts and, if the cluster has zones, one for zones.
 
-    ``writable_names`` accept replicas now, and ``voting_names`` are the working voters. Every chunk is on
-    ``min_host_count`` reachable hosts in ``min_zone_count`` zones; both are None without chunks.
+    ``writable_names`` accept replicas now, and ``voting_names`` are the working voters. An answer needs the
+    commit logs of ``required_log_count`` of ``logging_names``. Every chunk is on ``min_host_count`` reachable
+    hosts in ``min_zone_count`` zones; both are None without chunks.
     """
     redundancy, host_count = compute_configured_redundancy(nodes), count_active_hosts(nodes)
     writable = [node for node in nodes if node.name in writable_names]
@@ -40,9 +43,12 @@ def assess_fault_tolerance(
     def count_quorum_failures(get_domain: Callable[[NodeRecord], object]) -> int:
         if not voters:  # A cluster on SQLite.
             return len(nodes)
-        counts = Counter(get_domain(node) for node in voters if node.name in voting_names)
-        lost_counts = accumulate(sorted(counts.values(), reverse=True))
-        return sum(2 * (counts.total() - lost_count) > len(voters) for lost_count in lost_counts)
+        domains = (get_domain(node) for node in voters if node.name in voting_names)
+        return _count_spare_domains(domains, len(voters) // 2 + 1)
+
+    def count_log_failures(get_domain: Callable[[NodeRecord], object]) -> int:
+        domains = (get_domain(node) for node in nodes if node.is_member and node.name in logging_names)
+        return _count_spare_domains(domains, required_log_count)
 
     def count_spare_hosts(candidates: Sequence[NodeRecord]) -> int:
         spare_count = count_active_hosts(candidates) - redundancy.host_count
@@ -66,6 +72,7 @@ def assess_fault_tolerance(
         replicas=(redundancy.host_count if min_host_count is None else min_host_count) - 1,
         voters=count_quorum_failures(lambda node: node.host),
         writable_nodes=count_spare_hosts(writable),
+        commit_logs=count_log_failures(lambda node: node.host),
     )
     if not (zones := list_zones(nodes)):
         return (hosts,)
@@ -75,7 +82,15 @@ def assess_fault_tolerance(
         replicas=(MIN_ZONE_COUNT if min_zone_count is None else min_zone_count) - 1,
         voters=count_quorum_failures(lambda node: node.zone),
         writable_nodes=int(all(map(accepts_writes_without, zones))),
+        commit_logs=count_log_failures(lambda node: node.zone),
     )
+
+
+def _count_spare_domains(domains: Iterable[object], required_count: int) -> int:
+    """Return how many hosts or zones in ``domains`` may fail while ``required_count`` nodes remain."""
+    counts = Counter(domains)
+    lost_counts = accumulate(sorted(counts.values(), reverse=True))
+    return sum(counts.total() - lost_count >= required_count for lost_count in lost_counts)
 
 
 def _summarize_limits(

@@ -151,7 +151,18 @@ def build_record_writes(record: NodeRecord) -> list[Write]:
 
 
 def decode_records(listing: Listing) -> list[NodeRecord]:
-    return [NodeRecord.decode_stored(entry.value) for entry in listing.entries]
+    return unify_zone_spellings([NodeRecord.decode_stored(entry.value) for entry in listing.entries])
+
+
+def unify_zone_spellings(records: Sequence[NodeRecord]) -> list[NodeRecord]:
+    """Zone names that differ only in letter case are one zone, which is spelled as by its first member."""
+    spellings: dict[str, str] = {}
+    for record in sorted(records, key=lambda record: not record.is_member):
+        spellings.setdefault((record.zone or "").lower(), record.zone or "")
+    return [
+        record.model_copy(update={"zone": spellings[record.zone.lower()]}) if record.zone else record
+        for record in records
+    ]
 
 
 def list_retired_urls(nodes: Sequence[NodeRecord]) -> set[str]:

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
-from fedmerge.errors import InvalidInputError
+from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.membership.records import NodeRecord, NodeState, ReplicaSetting
 from fedmerge.protocol.node_messages import MAX_REPLICA_COUNT
 
@@ -67,7 +67,7 @@ def check_zones(zones_by_name: Mapping[str, str | None]) -> None:
     if 0 < len(names) < len(zones_by_name):
         message = f"These nodes have no zone, although others have one: {', '.join(names)}."
         raise InvalidInputError("zone_missing", message)
-    if not names and len(set(zones_by_name.values())) < MIN_ZONE_COUNT:
+    if not names and len({str(zone).lower() for zone in zones_by_name.values()}) < MIN_ZONE_COUNT:
         raise InvalidInputError(
             "too_few_zones", "All nodes have the same zone; expected two or more, or none."
         )
@@ -114,3 +114,20 @@ def compute_required_redundancy(nodes: Collection[NodeRecord], live_names: Colle
         return configured
     host_count = count_active_hosts(node for node in nodes if node.zone in live_zones)
     return configured.minimum.raise_host_count(min(configured.host_count, host_count))
+
+
+def check_redundancy_reachable(before: Collection[NodeRecord], after: Collection[NodeRecord]) -> None:
+    """Refuse a change of the records after which the nodes that remain active could confirm no upload.
+
+    A change is not the cause if those nodes fall short before it too, as when a needed node is declared lost.
+    """
+    names = {node.name for node in after if node.state is NodeState.ACTIVE and node.disk_id}
+    previous, coverage = (compute_coverage(n for n in nodes if n.name in names) for nodes in (before, after))
+    required = compute_configured_redundancy(after)
+    if compute_configured_redundancy(before).is_met_by(previous) and not required.is_met_by(coverage):
+        raise ConflictError(
+            "too_few_nodes",
+            f"The change would stop all uploads: a receipt would need {required}, but the active nodes that "
+            f"have started are on {Redundancy(len(coverage.hosts), len(coverage.zones))}. Start more nodes "
+            "first, or use `fedmerge cluster set-zones` or `set-replicas`.",
+        )

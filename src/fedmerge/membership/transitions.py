@@ -4,7 +4,12 @@ from collections.abc import Collection, Sequence
 
 from fedmerge.errors import ConflictError
 from fedmerge.membership.records import NodeRecord, NodeState
-from fedmerge.membership.topology import Redundancy, compute_configured_redundancy, compute_coverage
+from fedmerge.membership.topology import (
+    Redundancy,
+    check_redundancy_reachable,
+    compute_configured_redundancy,
+    compute_coverage,
+)
 
 MIN_VOTER_COUNT = 3
 
@@ -45,11 +50,13 @@ def check_transition(
     others = [other for other in nodes if other.name != node.name]
     active_nodes = [other for other in others if other.state is NodeState.ACTIVE]
     coverage = compute_coverage(other for other in active_nodes if other.name in live_names)
-    required = compute_configured_redundancy([*others, node.model_copy(update={"state": state})])
+    changed_nodes = [*others, node.model_copy(update={"state": state})]
+    required = compute_configured_redundancy(changed_nodes)
     if state is NodeState.DRAINING and not required.is_met_by(coverage):
         remaining = Redundancy(len(coverage.hosts), len(coverage.zones))
         message = f"Draining {node.name} would leave {remaining} that answer; replicas need {required}."
         raise ConflictError("too_few_nodes", message)
+    check_redundancy_reachable(nodes, changed_nodes)
     voter_count = sum(other.is_member and other.etcd_url in voting_urls for other in others)
     if state is NodeState.REMOVED and node.etcd_url and voter_count < MIN_VOTER_COUNT:
         raise ConflictError(

@@ -8,6 +8,7 @@ from datetime import UTC, datetime
 from fedmerge.errors import NotFoundError, UnavailableError
 from fedmerge.membership.fault_tolerance import assess_fault_tolerance
 from fedmerge.membership.topology import compute_configured_redundancy
+from fedmerge.node.commit_log.quorum import get_required_log_count
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.election import read_lease
 from fedmerge.protocol.messages import RoundStatus
@@ -103,6 +104,8 @@ def _assess_cluster(node: NodeContext, health: StorageHealth) -> tuple[FaultTole
         node.membership.list_nodes(),
         writable_names=[record.name for record in node.storage.list_accepting_nodes()],
         voting_names=[name for name, item in heartbeats.items() if item and not item.is_voter_failing],
+        logging_names=[name for name, item in heartbeats.items() if item and not item.commit_log_error],
+        required_log_count=get_required_log_count(node.config, node.membership.list_nodes()),
         min_host_count=health.min_host_count,
         min_zone_count=health.min_zone_count,
     )

@@ -28,6 +28,7 @@ class NewOperator(Schema):
     def summary(self) -> str:
         """What two admins must agree on. With an admin's hash in it, the second cannot choose the token."""
         text = f"add {self.role} {self.name} with lifetime_seconds={self.lifetime_seconds}"
+        text += ", replacing its token" * self.replaces_token
         return f"{text} and token_hash={self.token_hash}" if self.role == "admin" else text
 
 

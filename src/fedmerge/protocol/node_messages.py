@@ -26,7 +26,7 @@ def _check_node_url(url: str) -> str:
         raise ValueError("the port is 0")
     if not HOSTNAME_PATTERN.fullmatch(host := parts.hostname or ""):
         try:
-            ipaddress.ip_address(host)
+            ipaddress.ip_address(host.replace("%", " "))  # A scope id may hold any text.
         except ValueError:
             raise ValueError(f"the host {host!r} is not a DNS name or an IP address") from None
     return url
@@ -81,7 +81,7 @@ class FaultTolerance(Schema):
     """How many hosts or zones can fail at once, as the cluster is configured and as it is now.
 
     Up to ``survivable_count``, service continues. Up to ``lossless_count``, no stored chunk is lost.
-    ``limited_by`` has those of ``replicas``, ``voters`` and ``writable_nodes`` that fall short.
+    ``limited_by`` has what falls short: ``replicas``, ``voters``, ``writable_nodes`` or ``commit_logs``.
     """
 
     failure: Literal["host", "zone"]
@@ -130,6 +130,7 @@ class NodeDetail(Schema):
     replica_count: int
     free_bytes: int | None
     zone: str | None = None
+    commit_log_error: str | None = Field(default=None, exclude_if=lambda value: value is None)
 
 
 class NodeList(Schema):

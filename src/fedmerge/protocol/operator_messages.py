@@ -1,5 +1,8 @@
 """The JSON documents that only the operator exchanges with the cluster."""
 
+import hashlib
+import json
+from collections.abc import Mapping
 from typing import Annotated, Literal
 
 from pydantic import AwareDatetime, Field, JsonValue, NonNegativeInt, PositiveInt, StringConstraints
@@ -25,6 +28,7 @@ from fedmerge.protocol.retention_messages import RetentionPolicy
 from fedmerge.protocol.training_messages import ChangeTrainingConfig
 
 MAX_MEMBER_COUNT = 2000
+_MAX_DESCRIBED_VALUE_LENGTH = 200
 MIN_PRIVATE_QUORUM = 3
 
 DeadlineSeconds = Annotated[float, Field(gt=0, le=366 * 86400)]
@@ -63,6 +67,24 @@ class FederationOptions(Schema):
     reference_inputs_id: Identifier | None = Field(default=None, exclude_if=lambda value: value is None)
     training: ChangeTrainingConfig | None = Field(default=None, exclude_if=lambda value: value is None)
     retention: RetentionPolicy | None = Field(default=None, exclude_if=lambda value: value is None)
+
+    def describe_other_values(self, digests_by_staged_id: Mapping[str, str]) -> str:
+        """Return the values beside the retention on which two admins must agree, or an empty string.
+
+        The ids of staged files and the members' tokens differ between equal commands, so they are left out.
+        """
+        values = self.model_dump(mode="json", exclude={"name", "retention"}, exclude_defaults=True)
+        if "members" in values:
+            values["members"] = sorted(member["name"] for member in values["members"])
+        terms = []
+        for name, value in sorted(values.items()):
+            if name.endswith("_id"):
+                name, value = name.removesuffix("_id"), digests_by_staged_id.get(value, value)
+            text = json.dumps(value, sort_keys=True)
+            if len(text) > _MAX_DESCRIBED_VALUE_LENGTH:
+                text = f"sha256:{hashlib.sha256(text.encode()).hexdigest()}"
+            terms.append(f"{name}={text}")
+        return f" and {', '.join(terms)}" if terms else ""
 
 
 class CreateFederation(FederationOptions):

@@ -35,6 +35,9 @@ class FederationKeys:
         # Every commit overwrites this key without reading it, and the seal guards on it.
         self.last_acceptance = Key(self.data_prefix + "last-acceptance", records.Acceptance)
         self.reported_delay = Key(self.data_prefix + "reported-delay", records.ReportedDelay)
+        self.pending_rejections = Key(
+            self.data_prefix + "pending-rejections", records.PendingRejections, is_compressed=True
+        )
         self.upload_prefix = self.data_prefix + "uploads/"
         self.participation_prefix = self.data_prefix + "participations/"
         self.outcome_prefix = self.data_prefix + "outcomes/"

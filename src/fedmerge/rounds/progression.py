@@ -10,7 +10,15 @@ from fedmerge.merge.graph import InputReport
 from fedmerge.protocol.messages import Discount, ErrorDetail
 from fedmerge.rounds import lifecycle, merge_requests, uploads
 from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.records import Federation, ReportedDelay, RoundOutcome, Upload, UploadReference, Version
+from fedmerge.rounds.records import (
+    Federation,
+    PendingRejections,
+    ReportedDelay,
+    RoundOutcome,
+    Upload,
+    UploadReference,
+    Version,
+)
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.storage.object_index import build_commit
 from fedmerge.storage.records import StoredFile
@@ -34,6 +42,8 @@ async def seal_round(
     The guarded reads precede the count, so the seal fails if an upload was accepted or rejected since.
     """
     federation = await transaction.read_federation(federation_name)
+    if await _has_pending_rejections(transaction, federation_name):
+        return
     await transaction.read_entry(FederationKeys(federation_name).last_acceptance.path)
     participations = await repository.list_participations(federation_name, federation.round.number)
     accepted = [entry.accepted for entry in participations if entry.accepted]
@@ -53,6 +63,8 @@ async def write_request(
 ) -> None:
     """Give a replaced seal its merge request."""
     federation = await transaction.read_federation(federation_name)
+    if await _has_pending_rejections(transaction, federation_name):
+        return
     if federation.round.seal_id is not None and federation.round.request_digest is None:
         inputs = await merge_requests.read_accepted_uploads(
             repository, federation_name, federation.round.number
@@ -97,14 +109,41 @@ async def reject_reported_inputs(
         for digest, report in reports.items()
         if report.rejection_code is not None
     }
-    rejected = [item for item in request.list_inputs("current") if item.digest in reasons]
+    rejections = [
+        (str(item.upload_id), reasons[item.digest])
+        for item in request.list_inputs("current")
+        if item.digest in reasons
+    ]
     federation = await transaction.read_federation(federation_name)
-    if federation.round.seal_id == seal_id:
-        for item in rejected[:_MAX_REJECTIONS_PER_TRANSACTION]:
-            await uploads.reject_accepted_upload(
-                transaction, federation, str(item.upload_id), reasons[item.digest]
-            )
-            federation = lifecycle.remove_input(federation, seal_id)  # The next rejection builds on this one.
+    if rejections and federation.round.seal_id == seal_id:
+        await _reject_first_page(transaction, federation, rejections)
+
+
+async def reject_pending_inputs(transaction: Transaction, federation_name: str) -> None:
+    """Continue ``reject_reported_inputs``, also after a change of the coordinator."""
+    federation = await transaction.read_federation(federation_name)
+    if pending := await transaction.read_record(FederationKeys(federation_name).pending_rejections):
+        await _reject_first_page(transaction, federation, list(pending.reasons_by_upload_id.items()))
+
+
+async def _reject_first_page(
+    transaction: Transaction, federation: Federation, rejections: Sequence[tuple[str, ErrorDetail]]
+) -> None:
+    """Store the other ``rejections``: a merge of the remaining inputs could judge them differently."""
+    key = FederationKeys(federation.name).pending_rejections
+    for upload_id, reason in rejections[:_MAX_REJECTIONS_PER_TRANSACTION]:
+        if await uploads.reject_accepted_upload(transaction, federation, upload_id, reason):
+            federation = lifecycle.remove_input(
+                federation, upload_id
+            )  # The next rejection builds on this one.
+    if remaining := dict(rejections[_MAX_REJECTIONS_PER_TRANSACTION:]):
+        transaction.put_record(key, PendingRejections(reasons_by_upload_id=remaining))
+    else:
+        transaction.delete_record(key)
+
+
+async def _has_pending_rejections(transaction: Transaction, federation_name: str) -> bool:
+    return await transaction.read_entry(FederationKeys(federation_name).pending_rejections.path) is not None
 
 
 async def report_delay(

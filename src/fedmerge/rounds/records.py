@@ -194,6 +194,12 @@ class RoundOutcome(StoredRecord):
     discounts: tuple[Discount, ...] = ()
 
 
+class PendingRejections(StoredRecord):
+    """The merge's rejections that did not fit into one transaction. No round is sealed while any remain."""
+
+    reasons_by_upload_id: dict[str, ErrorDetail]
+
+
 class ReportedDelay(StoredRecord):
     round: int
     deadline: float | None

@@ -35,11 +35,12 @@ from fedmerge.node.operators import approvals
 from fedmerge.node.operators.records import ActionRequest, check_operator_active, read_operator_table
 from fedmerge.node.watcher import Condition
 from fedmerge.protocol.access_messages import OperatorInfo
+from fedmerge.protocol.operator_messages import FederationOptions
 from fedmerge.protocol.request_ids import EXPIRED_CODE, REQUEST_ID_HEADER, RequestId, create_missing_id_error
 from fedmerge.protocol.roles import Role
 from fedmerge.protocol.routes import ROUTES, Route
 from fedmerge.protocol.tokens import derive_metrics_token, hash_token
-from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
+from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys, get_staged_model_key
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Transaction
 
@@ -272,8 +273,14 @@ class Call:
         if self._route.approval_action is None or (field and getattr(self._body, field) is None):
             return None
         name = self.request.match_info.get("federation")
+        action = self._route.approval_action.format(**self.request.match_info, body=self._body)
+        if isinstance(self._body, FederationOptions):
+            staged_ids = (value for key, value in self._body if key.endswith("_id") and value)
+            records = {key: await transaction.read_record(get_staged_model_key(key)) for key in staged_ids}
+            digests = {key: record.model_digest for key, record in records.items() if record}
+            action += self._body.describe_other_values(digests)
         request = ActionRequest(
-            action=self._route.approval_action.format(**self.request.match_info, body=self._body),
+            action=action,
             federation=name,
             federation_id=name and self.federation.id,
             operator=self.actor.name,

@@ -183,7 +183,9 @@ async def add_member(call: Call) -> FederationInfo:
 
 async def remove_member(call: Call) -> FederationInfo:
     member = call.request.match_info["member"]
-    return await _apply_change(call, partial(members.remove_member, member=member))
+    return await _apply_change(
+        call, partial(members.remove_member, member=member, repository=call.node.repository)
+    )
 
 
 async def replace_token(call: Call) -> None:

@@ -49,6 +49,7 @@ async def list_nodes(call: Call) -> NodeList:
                 replica_count=health.replica_count_by_node.get(record.name, 0),
                 free_bytes=heartbeat.free_bytes if heartbeat else None,
                 zone=record.zone,
+                commit_log_error=heartbeat.commit_log_error if heartbeat else None,
             )
         )
     return NodeList(

@@ -4,8 +4,9 @@ from collections.abc import Collection, Iterable
 
 from fedmerge.errors import NotFoundError
 from fedmerge.membership.features import require_upgraded
-from fedmerge.membership.records import NODE_PREFIX, read_guarded_records
+from fedmerge.membership.records import NODE_PREFIX, read_guarded_records, unify_zone_spellings
 from fedmerge.membership.topology import (
+    check_redundancy_reachable,
     check_replica_count,
     check_zones,
     count_active_hosts,
@@ -37,9 +38,15 @@ async def change_topology(call: Call) -> Topology:
         if isinstance(request.replicas, int):
             check_replica_count(request.replicas, count_active_hosts(members.values()))
         replicas = request.replicas or get_replica_setting(members.values())
-        for name, record in members.items():
-            changed = record.model_copy(update={"zone": zones[name], "required_replica_count": replicas})
-            transaction.include_operations([], [Put(NODE_PREFIX + name, changed.model_dump_json().encode())])
+        changed = unify_zone_spellings(
+            [
+                record.model_copy(update={"zone": zones[name], "required_replica_count": replicas})
+                for name, record in members.items()
+            ]
+        )
+        check_redundancy_reachable(members.values(), changed)
+        writes = [Put(NODE_PREFIX + record.name, record.model_dump_json().encode()) for record in changed]
+        transaction.include_operations([], writes)
         transaction.add_audit_entry("topology_changed", None, **request.model_dump(mode="json"))
 
     await call.run_command(prepare)

@@ -78,9 +78,11 @@ class RoundDriver:
             await self._early_merger.cancel_merge()
 
     async def _advance_round(self) -> None:
-        federation, last_acceptance = await asyncio.gather(
+        keys = FederationKeys(self._name)
+        federation, last_acceptance, pending_rejections = await asyncio.gather(
             self._repository.find_federation(self._name),
-            self._repository.read_record(FederationKeys(self._name).last_acceptance),
+            self._repository.read_record(keys.last_acceptance),
+            self._repository.read_entry(keys.pending_rejections.path),
         )
         if federation is None:  # It was deleted, so the coordinator is about to cancel this driver.
             return
@@ -99,6 +101,9 @@ class RoundDriver:
         can_publish = now >= lifecycle.get_earliest_publication_time(federation)
         seal_ids = [current.seal_id] if current.seal_id and current.request_digest and can_publish else []
         self._publications.reconcile_tasks(seal_ids, partial(self._publish_round, federation))
+        if pending_rejections:
+            await self._run_transaction(progression.reject_pending_inputs)
+            return
         if current.is_scheduled:
             await self._early_merger.cancel_merge()
             if now >= lifecycle.get_earliest_open_time(federation):

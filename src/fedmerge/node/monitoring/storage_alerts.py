@@ -10,6 +10,7 @@ _CAUSES = {
     "replicas": "some chunks have too few reachable replicas",
     "voters": "too few voters would remain",
     "writable_nodes": "too few nodes would accept replicas",
+    "commit_logs": "too few working commit logs would remain",
 }
 
 

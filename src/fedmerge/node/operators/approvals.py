@@ -7,7 +7,7 @@ from fedmerge.node.operators.records import OPERATORS_KEY, ActionRequest, Operat
 from fedmerge.rounds.repository import Transaction
 
 REQUEST_LIFETIME_SECONDS = 86400
-_MAX_REQUEST_COUNT = 256
+_MAX_REQUEST_COUNT_PER_ADMIN = 256
 
 
 def list_valid_requests(table: OperatorTable, initial_token_hash: str, now: float) -> list[ActionRequest]:
@@ -44,7 +44,14 @@ async def review_action(
         return None
     transaction.require_confirmed_clock()
     transaction.discard_writes()
-    changes = {"action_requests": (*others, request)[-_MAX_REQUEST_COUNT:]}
+    if sum(item.operator == request.operator for item in others) >= _MAX_REQUEST_COUNT_PER_ADMIN:
+        return Refusal(
+            code="too_many_pending_actions",
+            message=f"The request is not recorded: {_MAX_REQUEST_COUNT_PER_ADMIN} requests of "
+            f"{request.operator!r} wait for a second admin. Repeat it once some of them have been approved.",
+            http_status=ConflictError.http_status,
+        )
+    changes = {"action_requests": (*others, request)}
     transaction.put_record(OPERATORS_KEY, table.model_copy(update=changes))
     transaction.add_audit_entry("action_requested", request.federation, summary=request.action)
     return Refusal(

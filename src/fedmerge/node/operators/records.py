@@ -22,11 +22,16 @@ class Operator(StoredRecord):
     expires_at: float | None
     added_by: str
     is_suspended: bool = False
+    lifetime_seconds: float | None = None
 
     def get_state(self, now: float) -> Literal["active", "expired", "suspended"]:
         if self.expires_at is not None and now >= self.expires_at:
             return "expired"
         return "suspended" if self.is_suspended else "active"
+
+    def has_lifetime(self, seconds: float | None) -> bool:
+        """Release 0.4.0 stored only ``expires_at``."""
+        return self.lifetime_seconds == seconds and (self.expires_at is None) == (seconds is None)
 
     def describe_operator(self, now: float) -> OperatorInfo:
         return OperatorInfo(

@@ -4,13 +4,13 @@ from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError
 from fedmerge.protocol.operator_messages import (
     NewMember,
 )
-from fedmerge.rounds import lifecycle, uploads
+from fedmerge.rounds import lifecycle
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import (
     Federation,
     TokenTable,
 )
-from fedmerge.rounds.repository import Reader, Transaction
+from fedmerge.rounds.repository import Reader, Repository, Transaction
 
 MAX_READ_ONLY_TOKEN_COUNT = 8
 
@@ -37,7 +37,9 @@ async def add_member(transaction: Transaction, name: str, member: NewMember) -> 
     return _write_membership(transaction, changed, table, member.name, member.token_hash)
 
 
-async def remove_member(transaction: Transaction, name: str, member: str) -> Federation:
+async def remove_member(
+    transaction: Transaction, name: str, member: str, repository: Repository
+) -> Federation:
     federation, table = await transaction.read_federation(name), await read_token_table(transaction, name)
     if member in table.removed_members and member not in federation.members:
         return federation
@@ -52,10 +54,11 @@ async def remove_member(transaction: Transaction, name: str, member: str) -> Fed
         )
     current = changed.round
     if current.is_open and member in federation.round.members and len(current.members) < current.quorum:
-        removed_upload_count = 0
-        for former in {member, *table.removed_members, *federation.reused_names} - set(current.members):
-            participation = await uploads.read_participation(transaction, name, current.number, former)
-            removed_upload_count += participation.accepted is not None
+        # An acceptance changes ``last_acceptance``, and a rejection the federation, so they guard the list.
+        await transaction.read_entry(FederationKeys(name).last_acceptance.path)
+        participations = await repository.list_participations(name, current.number)
+        uploaders = {participation.member for participation in participations if participation.accepted}
+        removed_upload_count = len(uploaders.difference(current.members))
         if len(current.members) + removed_upload_count < current.quorum:
             changed = lifecycle.make_quorum_reachable(changed, removed_upload_count)
             added = sorted(set(changed.round.members) - set(current.members))
