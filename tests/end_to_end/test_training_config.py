@@ -82,6 +82,9 @@ def test_commands_publish_revisions_and_keep_what_a_change_does_not_name(shared_
         ("--attach", ".bashrc", b"x", "name"),
         ("--attach", "Model.safetensors", b"x", "reserved"),
         ("--attach", "north.toml", b'token = "%s"' % (b"5e" * 32), "credentials"),
+        ("--attach", "other.toml", b'token = "secret"', "credentials"),
+        ("--attach", "hub.env", b"HF_TOKEN=hf_" + b"Ab" * 17, "credentials"),
+        ("--attach", "s3.json", b'{"secret_access_key": "%s"}' % (b"A/b4" * 10), "credentials"),
         ("--attach", "node.toml", b'operator_token_hash = "%s"' % (b"5e" * 32), "credentials"),
         pytest.param(
             "--attach", "a.pem", b"\n" * 10**5 + b"-----BEGIN EC PRIVATE KEY-----", "key", id="late-key"
@@ -137,6 +140,7 @@ def test_attachments_that_resemble_secrets_are_published_and_replace_only_their_
     revisions = []
     for digit in (b"1", b"2"):
         contents = {"tokenizer.toml": b'token = "[CLS%s]"' % digit, "model.sha256": digit * 64 + b"\n"}
+        contents["train.py"] = b'token = previous_padding_token\neos_token = "<|endoftext|>"\ncls_token = x'
         paths = [write_file(tmp_path / name, content) for name, content in contents.items()]
         revisions.append((operator.change_training_config(attachments=paths), contents))
     for revision, contents in (revisions[0], revisions[0], revisions[1], revisions[0]):

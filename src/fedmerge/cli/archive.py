@@ -41,9 +41,16 @@ def configure_archive(
 ) -> None:
     """Start or resume archiving. S3's credentials, endpoint and region come from the AWS_* variables."""
     from fedmerge.client.archive import load_settings
+    from fedmerge.formats.files import sync_directory
 
     client, path = _create_client(config_path), key_path or config_path.with_name(KEY_FILE_NAME)
-    client.configure_archive(load_settings(url, path, creates_key=key_path is None))
+    # A new key gets its name once the cluster has accepted it. A repeated command sends the same one.
+    is_new = key_path is None and not path.exists()
+    source_path = path.with_name(f"{KEY_FILE_NAME}.pending") if is_new else path
+    client.configure_archive(load_settings(url, source_path, creates_key=is_new))
+    if is_new:
+        source_path.replace(path)
+        sync_directory(path.parent)
     delete_permits(config_path)
     print_result({"url": url, "key_file": str(path)}, as_json)
     typer.echo(f"Keep a copy of {path} off site. Without it, the archive cannot be read.", err=True)

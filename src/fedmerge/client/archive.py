@@ -43,7 +43,7 @@ def load_settings(url: str, key_path: Path, creates_key: bool = False) -> Archiv
     key = (
         secrets.token_hex(32)
         if is_new
-        else read_text_file(key_path, "invalid_archive", str(key_path)).strip()
+        else read_text_file(key_path, "invalid_archive", str(key_path)).strip().lower()
     )
     settings = ArchiveSettings.parse_document(
         fields | {"key": key}, "invalid_archive", f"The archive with the key file {key_path}"

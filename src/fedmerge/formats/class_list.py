@@ -14,9 +14,9 @@ from fedmerge.formats.catalog import (
     validate_class_names,
 )
 from fedmerge.formats.class_table import HEADING, Cell, create_line_error, is_table_file, select_name_cells
-from fedmerge.formats.files import read_text_file
+from fedmerge.formats.files import MAX_TEXT_FILE_BYTES, read_text_file
 
-MAX_CLASS_FILE_BYTES = 4 * MAX_CATALOG_BYTES
+MAX_CLASS_FILE_BYTES = MAX_TEXT_FILE_BYTES
 """Quotes, indentation and escapes make a file larger than its names."""
 
 _NUMBER = re.compile("[0-9]+")

@@ -57,7 +57,8 @@ class UpdateDescriptor(Schema):
     base_version: int = Field(strict=True, ge=0, lt=2**31)
     base_digest: Digest | None = Field(default=None, exclude_if=lambda value: value is None)
     is_base_omitted: bool = Field(default=False, exclude_if=lambda value: not value)
-    tensors: tuple[TensorDescriptor, ...] = Field(max_length=6 * MAX_TENSOR_COUNT, fail_fast=True)
+    # A layer without a bias that is sent as a change has seven entries, and the classifier has further ones.
+    tensors: tuple[TensorDescriptor, ...] = Field(max_length=8 * MAX_TENSOR_COUNT, fail_fast=True)
 
     @cached_property
     def tensors_by_key(self) -> dict[str, TensorDescriptor]:

@@ -9,9 +9,13 @@ from typing import BinaryIO
 
 from fedmerge.errors import InvalidInputError
 
+MAX_TEXT_FILE_BYTES = 128 * 2**20
+
 
 def read_text_file(path: str | os.PathLike[str], code: str, source: str) -> str:
     """Decode UTF-8 with an optional BOM, or raise ``InvalidInputError(code)`` that names ``source``."""
+    if os.path.getsize(path) > MAX_TEXT_FILE_BYTES:
+        raise InvalidInputError(code, f"{source} has over {MAX_TEXT_FILE_BYTES} bytes; expected a text file.")
     try:
         return Path(path).read_text(encoding="utf-8-sig")
     except UnicodeDecodeError as error:

@@ -107,6 +107,9 @@ def read_tensor_file(
             # The library validates offsets, sizes and the file length, but copies every tensor that it reads.
             with safetensors.safe_open(path, "numpy") as validated_file:
                 metadata = validated_file.metadata() or {}
+        except FileNotFoundError:
+            open(path, "rb").close()  # The library reports each failure so, also the limit on open files.
+            raise
         except safetensors.SafetensorError as error:
             message = f"{source} is truncated or has an invalid safetensors header: {str(error)[:400]}"
             raise InvalidInputError("invalid_file", message) from None

@@ -22,9 +22,12 @@ MAX_TOTAL_ATTACHMENT_BYTES = 16 * 2**20
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 # An exported model's directory holds the attachments beside files with these names.
 _RESERVED_NAME_PATTERN = re.compile(r"model\.safetensors|fedmerge.*", re.IGNORECASE)
-# A token of fedmerge has 64 hexadecimal digits, unlike the `token =` of a script or a tokenizer's settings.
+# A script assigns an expression to `token`, and a tokenizer's settings a text in brackets, such as "[CLS]".
 _SECRET_PATTERN = re.compile(
-    rb"""-----BEGIN[ A-Z]*PRIVATE KEY-----|\b(token|operator_token_hash)["']?[ \t]*=[ \t"']*[0-9a-f]{64}"""
+    rb"""(?imx) -----BEGIN[ A-Z]*PRIVATE[ ]KEY-----
+    | \b token ["']? [ \t]* = [ \t]* ["'] [\w.+/=~-]{6,} ["']
+    | (token(_hash)? | secret | password | (api|access|secret)[_-]?key) ["']? [ \t]* [=:] [ \t]*
+      ( ["'] [\w.+/=~-]{16,} ["'] | [\w+/-]{0,12} [a-z0-9+/]{20} )"""
 )
 
 Config = dict[str, JsonValue]
