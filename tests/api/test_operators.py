@@ -111,6 +111,8 @@ def test_no_new_feature_is_used_while_a_node_has_an_earlier_release(start_cluste
     for options in ({"training_config": {"epochs": 2}}, {"keep_inputs": 2}):  # Before a periodic refresh.
         with pytest.raises(ConflictError, match=r"(?s)node-3.*upgrade_incomplete"):
             operator.change_federation(**options)
+    with pytest.raises(ConflictError, match="upgrade_incomplete"):
+        operator.add_read_only_token("a", tmp_path / "stores")
     command = ("operator", "add", "ana", "--role", "viewer", "--output-dir", tmp_path, "--config")
     assert_command_fails("upgrade_incomplete", "node-3", *command, cluster.operator_config_path)
     archive_command = ("cluster", "archive", "configure", (tmp_path / "archive").as_uri(), "--config")

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from fedmerge import AuthenticationError, InvalidInputError
+from fedmerge import AuthenticationError, Client, InvalidInputError
 from fedmerge.client import OperatorClient
 from fedmerge.metadata.store import Put
 from fedmerge.protocol.node_messages import NewNode, Topology
@@ -54,3 +54,13 @@ def test_member_is_removed_after_more_removals_than_a_transaction_can_read(start
         assert federation.operator.get_status().quorum == expected_quorum
         with pytest.raises(AuthenticationError):
             federation.members[member].get_status()
+
+
+def test_new_member_gets_the_nodes_that_the_admins_file_lacks(shared_cluster, tmp_path):
+    federation = Federation(shared_cluster, tmp_path)
+    credentials = federation.operator.credentials
+    credentials.model_copy(update={"endpoints": credentials.endpoints[:1]}).save(
+        path := tmp_path / "ana.toml"
+    )
+    member_path = OperatorClient(path, federation.name).add_member("d", tmp_path)
+    assert sorted(Client(member_path).credentials.endpoints) == sorted(federation.urls)

@@ -1,6 +1,7 @@
 """Certificates under a CA that another tool created."""
 
 import subprocess
+from datetime import UTC, datetime
 
 import pytest
 
@@ -37,6 +38,12 @@ def test_renewed_certificates_verify_against_a_companys_authority(directory):
     run_json_command("cluster", "renew-certificates", "--cluster-dir", directory)
     for trusted in ("127.0.0.1/ca.crt", "dashboard-ca.crt"):
         run_openssl(directory, f"verify -x509_strict -purpose sslserver -CAfile {trusted} 127.0.0.1/node.pem")
+
+
+def test_certificates_expire_with_an_authority_that_ends_before_them(directory):
+    install_authority(directory, "-days 3")
+    files = run_json_command("cluster", "renew-certificates", "--cluster-dir", directory)["files"]
+    assert {(datetime.fromisoformat(file["expires"]) - datetime.now(UTC)).days for file in files} == {2}
 
 
 @pytest.mark.parametrize(

@@ -214,3 +214,13 @@ def test_catalog_beyond_one_transaction_is_stored_and_published_on_etcd(start_cl
     assert operator.add_classes(names[30_000:]).class_count == len(names)
     version = run_round(federation, [names[::-1], names[:100]])
     assert read_model(operator.download_model(version)).class_names == names
+
+
+def test_retired_barcode_is_not_restored_beside_its_longer_form(create_federation):
+    operator = create_federation(spec=SPEC).operator
+    operator.add_classes(["036000291452"])
+    operator.retire_classes(["036000291452"])
+    operator.add_classes(["0036000291452"])
+    assert_refused("duplicate_class", "leading zeros", operator.add_classes, ["036000291452"])
+    operator.retire_classes(["0036000291452"])
+    assert operator.add_classes(["036000291452"]).restored_count == 1

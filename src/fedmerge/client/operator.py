@@ -81,6 +81,9 @@ class OperatorClient(BaseClient):
         member_urls = {node.url for node in nodes if node.state not in ("lost", "removed")}
         retired_urls = {node.url for node in nodes} - member_urls
         current_endpoints = tuple(url for url in endpoints if url.rstrip("/") not in retired_urls)
+        listed_urls = {url.rstrip("/") for url in endpoints}
+        if listed_urls <= member_urls | retired_urls:  # Otherwise the nodes are reached at other addresses.
+            current_endpoints += tuple(sorted(member_urls - listed_urls))
         return self.credentials.model_copy(update={"endpoints": current_endpoints or endpoints})
 
     def list_audit_entries(self) -> tuple[messages.AuditEntry, ...]:

@@ -30,7 +30,11 @@ class TlsFiles(Schema):
     identity_file: Path
 
     def read_expiry_time(self) -> datetime:
-        return x509.load_pem_x509_certificate(self.identity_file.read_bytes()).not_valid_after_utc
+        """Return when the node's certificate or its CA expires. Peers refuse the node after either."""
+        certificates = (
+            x509.load_pem_x509_certificate(p.read_bytes()) for p in (self.identity_file, self.ca_file)
+        )
+        return min(certificate.not_valid_after_utc for certificate in certificates)
 
     def read_serial(self) -> str:
         return format_serial(x509.load_pem_x509_certificate(self.identity_file.read_bytes()).serial_number)

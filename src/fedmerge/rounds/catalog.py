@@ -61,8 +61,10 @@ def name_classes(spec: ModelSpec, names: tuple[str, ...]) -> ModelSpec:
 def _check_distinct_products(previous: ModelSpec, spec: ModelSpec) -> None:
     """A retired class does not count, so that the operator can replace one form of a barcode by another."""
     known_names = previous.class_names or ()
-    active_names = {*known_names}.difference(spec.retired_class_names)
-    if pair := find_repeated_gtin(_require_catalog(spec)[len(known_names) :], active_names):
+    restored_names = sorted({*previous.retired_class_names}.difference(spec.retired_class_names))
+    active_names = {*known_names}.difference(spec.retired_class_names, restored_names)
+    new_names = (*restored_names, *_require_catalog(spec)[len(known_names) :])
+    if pair := find_repeated_gtin(new_names, active_names):
         raise InvalidInputError(
             "duplicate_class",
             f"{pair[0]!r} and {pair[1]!r} are one barcode: they differ only in their leading zeros.",

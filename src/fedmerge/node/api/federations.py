@@ -197,7 +197,12 @@ async def replace_token(call: Call) -> None:
 
 async def add_read_only_token(call: Call) -> None:
     request, member = await call.read_document(ReplaceToken), call.request.match_info["member"]
-    await call.run_federation_command(members.add_read_only_token, member, request.token_hash)
+
+    async def write_token(transaction: Transaction, name: str) -> None:
+        await call.require_upgraded(transaction, "read-only tokens")
+        await members.add_read_only_token(transaction, name, member, request.token_hash)
+
+    await call.run_federation_command(write_token)
 
 
 async def remove_read_only_tokens(call: Call) -> None:
