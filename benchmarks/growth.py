@@ -55,6 +55,8 @@ _EXEMPT_KINDS = {
     "receipts": "receipts",
     "specs": "catalog",
     "spec-records": "catalog",
+    "catalog-base": "catalog",
+    "added-names": "catalog",
 }
 
 

@@ -34,6 +34,10 @@ def wait_for_object_count(cluster, count):
     wait_until(lambda: len(list_stored_ids(cluster)) == count, f"{count} objects on the nodes")
 
 
+def list_unavailable_models(operator):
+    return [item.version for item in operator.list_versions() if "model" in item.unavailable_files]
+
+
 def download_digests(federation, versions, state_directory):
     client = Client(federation.config_paths["member-00"], state_directory=state_directory)
     return [client.verify_model(client.download_model(version)).model_digest for version in versions]
@@ -94,7 +98,11 @@ def test_only_verified_objects_leave_and_the_policy_brings_them_back(directory_u
     versions.append(federation.run_round())
     with pytest.raises(ConflictError, match="Only the archive"):
         operator.roll_back(1, round_number=10)
+    wait_until(lambda: list_unavailable_models(operator)[:3] == [1, 2, 3], "the unavailable versions")
+    assert 5 not in list_unavailable_models(operator)
+    wait_until(lambda: "3, 2, 1." in "".join(list_alert_messages(cluster, "data_unavailable")), "the alert")
     unmounted.rename(directory)
+    wait_until(lambda: not list_alert_messages(cluster, "data_unavailable"), "the end of the alert")
     wait_until(lambda: run_archive_command(cluster, "status")["offloaded_object_count"] == 20)
     wait_for_object_count(cluster, 7)
     stored_ids = list_stored_ids(cluster)

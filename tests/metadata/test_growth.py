@@ -69,6 +69,8 @@ def test_large_spec_is_one_object_that_a_file_repairs_and_a_deletion_removes(sta
     for path in tmp_path.glob("cluster/nodes/*/data/chunks/chunks/*"):
         path.unlink()
     cluster.restart(*cluster.nodes)
+    alerts = run_json_command("alerts", *get_options(federation)[:2])["alerts"]
+    assert any(item["subject"] == federation.name and "spec" in item["message"] for item in alerts)
     specs[-1].save(path := tmp_path / "spec.json")
     repair = run_json_command("cluster", "repair", "--from-file", path, *get_options(federation)[:2])
     assert [(item["kind"], item["restored_chunk_count"]) for item in repair["objects"]] == [("spec", 1)]

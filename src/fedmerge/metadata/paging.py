@@ -6,7 +6,14 @@ from collections.abc import Iterable, Iterator
 MAX_PAGE_KEY_COUNT = 1000
 
 # The number of small records for which one record counts. A spec can fill a whole transaction.
-_WEIGHTS = {"specs": 500, "spec-records": 50, "descriptors": 50, "merge-requests": 50, "versions": 50}
+_WEIGHTS = {
+    "specs": 500,
+    "added-names": 50,
+    "spec-records": 50,
+    "descriptors": 50,
+    "merge-requests": 50,
+    "versions": 50,
+}
 _DATA_PREFIX = "federation-data/"
 _KIND_PATTERN = re.compile(_DATA_PREFIX + "[^/]+/([^/]+)/")
 

@@ -12,17 +12,17 @@ import numpy as np
 from fedmerge.errors import InvalidInputError, NotFoundError
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.layout import MAX_CHUNK_BYTES, ChunkLayout, plan_chunks
+from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import get_array_bytes, read_tensor_file
 from fedmerge.formats.update import Update
 from fedmerge.node.context import NodeContext
 from fedmerge.node.descriptors import encode_descriptor_chunk
 from fedmerge.protocol.node_messages import REPAIR_SPEC_KEY, FileRepair, RepairedObject
 from fedmerge.rounds.keys import FederationKeys, get_deletion_key
-from fedmerge.rounds.records import Federation, Upload, Version
-from fedmerge.rounds.retention import read_retention
-from fedmerge.rounds.specs import get_spec_record_key
-from fedmerge.storage.composition import needs_any_chunk
-from fedmerge.storage.records import StoredObject
+from fedmerge.rounds.records import Federation, Upload
+from fedmerge.rounds.required_objects import VersionFile, find_required_objects
+from fedmerge.rounds.specs import get_catalog_base_key, get_spec_record_key
+from fedmerge.storage.composition import list_own_parts, needs_any_chunk
 from fedmerge.storage.service import StorageService
 from fedmerge.storage.version_files import set_object_owner
 
@@ -63,22 +63,30 @@ async def _repair_spec(
     node: NodeContext, federation: Federation, content: memoryview, digest: str
 ) -> AsyncIterator[RepairedObject]:
     record = await node.repository.read_record(get_spec_record_key(federation.name, digest))
+    base = await node.repository.read_record(get_catalog_base_key(federation.name))
+    if record is not None and record.difference is not None and base is not None:
+        spec = await asyncio.to_thread(ModelSpec.decode_stored, bytes(content))
+        if len(spec.class_names or ()) >= base.difference.name_count:
+            spec = await asyncio.to_thread(base.difference.rebuild_spec, spec, base.digest)
+            record = await node.repository.read_record(get_spec_record_key(federation.name, base.digest))
+            content = memoryview(spec.content)
     if record is not None and record.object_id is not None:
-        count = await _restore_file(node.storage, await node.storage.get_object(record.object_id), content)
+        count = await _restore_object(node.storage, record.object_id, content)
         yield RepairedObject(federation=federation.public_name, kind="spec", restored_chunk_count=count)
 
 
 async def _repair_versions(
     node: NodeContext, federation: Federation, path: Path, digest: str
 ) -> AsyncIterator[RepairedObject]:
-    versions = await node.repository.list_records(FederationKeys(federation.name).version_prefix, Version)
-    is_removed = (await read_retention(node.repository, federation.name)).is_removed
-    for number, version in sorted((int(k), item) for k, item in versions.items() if not is_removed(int(k))):
-        for kind in (kind for kind in version.object_ids if version.manifest.get_file_digest(kind) == digest):
+    required = await find_required_objects(node.repository, federation.name)
+    for number, files in sorted(required.files.items()):
+        manifest = (await node.get_version(federation.name, number)).manifest
+        for kind in (kind for kind in files if manifest.get_file_digest(kind) == digest):
             try:
                 with set_object_owner(get_deletion_key(federation.id).path):
-                    record = await node.get_file_object(federation.name, number, kind)
-                    count = await _restore_file(node.storage, record, np.memmap(path, np.uint8, "r").data)
+                    count = await _restore_file(
+                        node.storage, files[kind], np.memmap(path, np.uint8, "r").data
+                    )
             except NotFoundError:
                 continue
             node.get_file_object.cache_clear()
@@ -87,21 +95,31 @@ async def _repair_versions(
             )
 
 
-async def _restore_file(storage: StorageService, record: StoredObject, content: memoryview) -> int:
-    if not record.sources:
-        return await storage.reimporter.restore_chunks(
-            record.object_id, lambda index: content[index * MAX_CHUNK_BYTES :][:MAX_CHUNK_BYTES]
-        )
-    missing = {
-        source.object_id: set(await storage.reimporter.find_missing_chunks(source))
-        for source in record.sources
-    }
-    if not needs_any_chunk(record, missing):
-        return 0
+async def _restore_file(storage: StorageService, file: VersionFile, content: memoryview) -> int:
+    """Earlier releases deleted the records of lost files in a restore, and repaired copies by retention."""
+    own_parts = list_own_parts(file.layout, content) if file.layout else [content]
+    count = await storage.reimporter.recreate_object(file.object_id, own_parts)
+    own = await storage.get_object(file.object_id)
+    with suppress(NotFoundError):
+        record = await storage.get_composed_object(file.layout) if file.layout else own
+        if not record.sources:
+            return count + await _restore_object(storage, record.object_id, content)
+        missing = {
+            source.object_id: set(await storage.reimporter.find_missing_chunks(source))
+            for source in record.sources
+        }
+        if not needs_any_chunk(record, missing):
+            return count
     # A shared chunk also has bytes that only an earlier version uses, so this file cannot restore it.
     replacement = await storage.store_parts([content], retry_key="replacement")
-    await storage.reimporter.replace_composed_file(record.sources[0].object_id, replacement)
+    await storage.reimporter.replace_composed_file(file.object_id, replacement)
     return len(replacement.chunks)
+
+
+async def _restore_object(storage: StorageService, object_id: str, content: memoryview) -> int:
+    return await storage.reimporter.restore_chunks(
+        object_id, lambda index: content[index * MAX_CHUNK_BYTES :][:MAX_CHUNK_BYTES]
+    )
 
 
 async def _repair_uploads(

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Mapping
-from contextlib import suppress
 from datetime import UTC, datetime
 
 from fedmerge.errors import NotFoundError, UnavailableError
@@ -147,6 +146,12 @@ async def _read_federation_overview(node: NodeContext, name: str) -> FederationO
     merged_numbers = [version.version for version in versions if version.input_count]
     merge = (await node.get_version(name, merged_numbers[-1])).manifest if merged_numbers else None
     outcomes = await node.repository.list_records(FederationKeys(name).outcome_prefix, RoundOutcome)
+    try:
+        catalog, is_spec_unavailable = await _read_catalog_overview(node, federation), False
+    except UnavailableError as error:
+        if error.code != "chunk_unavailable":
+            raise
+        catalog, is_spec_unavailable = None, True
     return FederationOverview(
         federation=status.describe_federation(federation),
         status=await read_round_status(node, federation, None),
@@ -158,7 +163,8 @@ async def _read_federation_overview(node: NodeContext, name: str) -> FederationO
         carried_members=tuple(item.member for item in merge.carried_inputs) if merge else (),
         discounts=outcomes.get(str(federation.last_published_round), RoundOutcome()).discounts,
         cancelled_rounds=await _read_cancelled_rounds(node, name, outcomes),
-        catalog=await _find_catalog_overview(node, federation),
+        catalog=catalog,
+        is_spec_unavailable=is_spec_unavailable,
         best_version=federation.get_best_number(),
         is_best_refitted=await is_best_refitted(node, federation),
     )
@@ -186,12 +192,6 @@ async def _read_earlier_rejections(node: NodeContext, federation: Federation) ->
         for rejection in entry.rejections
     ]
     return tuple(rejections)
-
-
-async def _find_catalog_overview(node: NodeContext, federation: Federation) -> CatalogOverview | None:
-    with suppress(UnavailableError):  # The overview must report the loss of a large spec's chunks.
-        return await _read_catalog_overview(node, federation)
-    return None
 
 
 async def _read_catalog_overview(node: NodeContext, federation: Federation) -> CatalogOverview | None:

@@ -364,6 +364,7 @@ class FederationOverview(Schema):
     cancelled_rounds: tuple[CancelledRound, ...] = ()
     catalog: CatalogOverview | None = None
     best_version: int | None = None
+    is_spec_unavailable: bool = False
     is_best_refitted: bool = False
 
 

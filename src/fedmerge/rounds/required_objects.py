@@ -34,11 +34,12 @@ class VersionFile(NamedTuple):
 
     def list_chunks(self, records: Mapping[str, StoredObject]) -> set[tuple[str, int]] | None:
         """Return the (object id, index) pairs that a download reads, or None if ``records`` lacks one."""
-        if not self.list_object_ids() <= records.keys():
+        try:
+            if self.layout is None or self.replacement_id:
+                return list_required_chunks(records[self.replacement_id or self.object_id])
+            sources = [records[object_id] for object_id in self.layout.source_ids]
+        except KeyError:
             return None
-        if self.layout is None or self.replacement_id:
-            return list_required_chunks(records[self.replacement_id or self.object_id])
-        sources = [records[object_id] for object_id in self.layout.source_ids]
         return list_required_chunks(compose_object(self.layout, sources))
 
 

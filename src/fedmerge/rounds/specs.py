@@ -1,11 +1,13 @@
 """How the metadata holds a federation's specs. See journal/design/spec-storage.md.
 
-Only the current spec is stored whole: in the metadata if it is small, and otherwise as an object. A catalog
-only grows at its end, so every earlier spec is the current one with a small ``SpecDifference``.
+One spec is stored whole: in the metadata if it is small, and otherwise as an object. A catalog only grows at
+its end, so every other spec is that one with a small ``SpecDifference``. The whole spec is the current one,
+unless a ``CatalogBase`` names an earlier one. Then ``AddedNames`` records have the names that it lacks.
 """
 
 import base64
 import json
+from collections.abc import Sequence
 from typing import Protocol, Self
 
 import numpy as np
@@ -47,10 +49,10 @@ class SpecDifference(StoredRecord):
             retired_mask=base64.b64encode(np.packbits(is_retired).tobytes()).decode(),
         )
 
-    def rebuild_spec(self, later_spec: ModelSpec, digest: str) -> ModelSpec:
-        """Edit the stored JSON of ``later_spec``, so that the result keeps the fields of other releases."""
-        document = json.loads(later_spec.content)
-        names = document.pop("class_names", [])[: self.name_count]
+    def rebuild_spec(self, source: ModelSpec, digest: str, added_names: Sequence[str] = ()) -> ModelSpec:
+        """Edit the stored JSON of ``source``, so that the result keeps the fields of other releases."""
+        document = json.loads(source.content)
+        names = [*document.pop("class_names", []), *added_names][: self.name_count]
         document.pop("retired_class_names", None)
         for tensor in document["tensors"]:
             tensor["shape"] = self.class_shapes.get(tensor["name"], tensor["shape"])
@@ -59,7 +61,7 @@ class SpecDifference(StoredRecord):
         fields = {"class_names": names, "retired_class_names": retired_names}
         spec = ModelSpec.decode_stored(json.dumps(document | {k: v for k, v in fields.items() if v}))
         if spec.digest != digest:
-            message = f"Spec {digest} cannot be rebuilt from the later spec {later_spec.digest}."
+            message = f"Spec {digest} cannot be rebuilt from the spec {source.digest}."
             raise IntegrityError("metadata_corrupt", message)
         return spec
 
@@ -69,6 +71,32 @@ class SpecRecord(StoredRecord):
 
     object_id: str | None = None
     difference: SpecDifference | None = None
+
+
+class CatalogBase(StoredRecord):
+    """The spec that stays whole while a large catalog changes. ``difference`` rebuilds it from a later one.
+
+    The commit logs then hold each change, and any backup since this record has the object.
+    """
+
+    digest: str
+    difference: SpecDifference
+
+
+class AddedNames(StoredRecord):
+    names: tuple[str, ...]
+
+
+def get_catalog_base_key(federation_name: str) -> Key[CatalogBase]:
+    return Key(FederationKeys(federation_name).data_prefix + "catalog-base", CatalogBase)
+
+
+def get_added_names_prefix(federation_name: str) -> str:
+    return FederationKeys(federation_name).data_prefix + "added-names/"
+
+
+def get_added_names_key(federation_name: str, first_row: int) -> Key[AddedNames]:
+    return Key(f"{get_added_names_prefix(federation_name)}{first_row:09}", AddedNames, is_compressed=True)
 
 
 def get_spec_record_key(federation_name: str, digest: str) -> Key[SpecRecord]:

@@ -2,11 +2,13 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
+from itertools import accumulate
 from typing import NamedTuple
 
-from fedmerge.formats.byte_ranges import locate_range
+from fedmerge.formats.byte_ranges import locate_range, read_range
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.storage.records import ChunkDescriptor, FileExtent, FileLayout, StoredObject
+from fedmerge.storage.replica_file import describe_chunk
 
 
 class ObjectRange(NamedTuple):
@@ -21,6 +23,19 @@ class ChunkPart(NamedTuple):
     source_index: int
     chunk_index: int
     part: slice
+
+
+def describe_file(parts: Sequence[memoryview]) -> list[ChunkDescriptor]:
+    offsets = range(0, sum(map(len, parts)), MAX_CHUNK_BYTES)
+    payloads = (read_range(parts, offset, offset + MAX_CHUNK_BYTES) for offset in offsets)
+    return [describe_chunk(payload, (len(payload),)) for payload in payloads]
+
+
+def list_own_parts(layout: FileLayout, content: memoryview) -> list[memoryview]:
+    """Return the parts of the file ``content`` whose concatenation is the first source of ``layout``."""
+    stops = accumulate(extent.size for extent in layout.extents)
+    pairs = zip(layout.extents, stops, strict=True)
+    return [content[stop - extent.size : stop] for extent, stop in pairs if extent.source_index == 0]
 
 
 def build_layout(ranges: Iterable[ObjectRange], chunks: Sequence[ChunkDescriptor]) -> FileLayout:

@@ -1,14 +1,19 @@
 """Takes back chunks that no node has, from a copy outside the cluster."""
 
-from collections.abc import Callable
+import asyncio
+from collections.abc import Callable, Sequence
 
 from fedmerge.concurrency import run_for_each
 from fedmerge.errors import UnavailableError
+from fedmerge.formats.byte_ranges import read_range
+from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.metadata.store import KeyUnchanged, MetadataStore
+from fedmerge.storage.composition import describe_file
 from fedmerge.storage.object_index import (
     OBJECT_PREFIX,
     build_commit,
     build_object_writes,
+    is_tombstone,
     read_entry,
     recall_object,
 )
@@ -74,10 +79,23 @@ class Reimporter:
                 return len(indices)
         raise UnavailableError("transaction_conflict", f"The record of object {object_id} keeps changing.")
 
+    async def recreate_object(self, object_id: str, parts: Sequence[memoryview]) -> int:
+        """Record and store the joined ``parts``, unless ``object_id`` has a record or a tombstone."""
+        if await self._store.get(key := OBJECT_PREFIX + object_id):
+            return 0
+        offsets = range(0, sum(map(len, parts)), MAX_CHUNK_BYTES)
+        chunks = tuple(await asyncio.to_thread(describe_file, parts))
+        record = StoredObject(object_id=object_id, chunks=chunks, replicas=((),) * len(chunks), disk_ids={})
+        await self._store.commit([KeyUnchanged(key, 0)], build_object_writes(record))
+        return await self.restore_chunks(
+            object_id, lambda index: read_range(parts, offsets[index], offsets[index] + MAX_CHUNK_BYTES)
+        )
+
     async def replace_composed_file(self, object_id: str, replacement: StoredObject) -> None:
         """Commit ``replacement`` as the whole file whose own tensors are in the object ``object_id``."""
         entry = await read_entry(self._store, object_id)
-        if entry.stored_object.replacement_id is not None:
+        previous_id = entry.stored_object.replacement_id
+        if previous_id is not None and not is_tombstone(await self._store.get(OBJECT_PREFIX + previous_id)):
             return  # ``replacement`` stays uncommitted, and expires.
         guards, writes = build_commit(replacement)
         guards.append(KeyUnchanged(OBJECT_PREFIX + object_id, entry.revision))

@@ -223,10 +223,12 @@ class StorageService:
 
     async def get_composed_object(self, layout: FileLayout) -> StoredObject:
         """Return an object through which the read methods give the file of ``layout``."""
-        sources = await asyncio.gather(*map(self.get_object, layout.source_ids))
-        if replacement_id := sources[0].replacement_id:
-            return await self.get_object(replacement_id)
-        return compose_object(layout, sources)
+        own = await self.get_object(layout.source_ids[0])
+        if own.replacement_id:
+            return await self.get_object(own.replacement_id)
+        return compose_object(
+            layout, [own, *await asyncio.gather(*map(self.get_object, layout.source_ids[1:]))]
+        )
 
     async def open_chunk(self, stored_object: StoredObject, index: int) -> memoryview:
         """Return the verified, read-only bytes of a chunk, or raise ``UnavailableError``."""

@@ -6,13 +6,12 @@ keeps each object that the layout of a remaining version names.
 
 import asyncio
 import logging
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping
 
 import numpy as np
 
 from fedmerge.concurrency import run_for_each
 from fedmerge.errors import UnavailableError
-from fedmerge.formats.byte_ranges import read_range
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.formats.tensor_file import (
@@ -22,9 +21,8 @@ from fedmerge.formats.tensor_file import (
     parse_tensor_offsets,
     serialize_tensors,
 )
-from fedmerge.storage.composition import ObjectRange, build_layout, resolve_range
-from fedmerge.storage.records import ChunkDescriptor, StoredFile, StoredObject
-from fedmerge.storage.replica_file import describe_chunk
+from fedmerge.storage.composition import ObjectRange, build_layout, describe_file, resolve_range
+from fedmerge.storage.records import StoredFile, StoredObject
 from fedmerge.storage.service import StorageService
 
 logger = logging.getLogger(__name__)
@@ -59,7 +57,7 @@ async def store_changed_tensors(
         base_offsets, digest, chunks = await asyncio.gather(
             _find_equal_tensors(storage, {name: tensors[name] for name in unchanged_names}, base),
             asyncio.to_thread(compute_model_digest, arrays),
-            asyncio.to_thread(_describe_file, [header, *payloads]),
+            asyncio.to_thread(describe_file, [header, *payloads]),
         )
     except UnavailableError as error:
         logger.warning("The model is stored whole, because its base is unreadable: %s", error)
@@ -103,9 +101,3 @@ async def _find_equal_tensors(
 
     await run_for_each(compare_chunk, range(len(base.chunks)), _READ_CONCURRENCY)
     return {name: offset for name, offset in offsets.items() if name not in different_names}
-
-
-def _describe_file(parts: Sequence[memoryview]) -> list[ChunkDescriptor]:
-    offsets = range(0, sum(map(len, parts)), MAX_CHUNK_BYTES)
-    payloads = (read_range(parts, offset, offset + MAX_CHUNK_BYTES) for offset in offsets)
-    return [describe_chunk(payload, (len(payload),)) for payload in payloads]

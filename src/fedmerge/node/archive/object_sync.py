@@ -9,7 +9,7 @@ from itertools import groupby
 
 from fedmerge.archive.files import OBJECT_DIRECTORY, Archive, Identity
 from fedmerge.concurrency import run_for_each
-from fedmerge.errors import FedmergeError, NotFoundError
+from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
 from fedmerge.metadata.store import Entry, Guard, MetadataStore
 from fedmerge.node.archive.log_shipping import LogShipper
 from fedmerge.node.context import NodeContext
@@ -74,11 +74,19 @@ class ObjectSynchronizer:
         await self._copy_pending_objects()
 
     async def copy_referenced_objects(self, entries: Iterable[Entry]) -> None:
-        """Copy the configuration files that ``entries`` name, so that those precede their records."""
-        for object_id in filter(None, map(find_configuration_object_id, entries)):
-            with suppress(NotFoundError):  # A later change has deleted the object.
+        """Copy the configuration files that ``entries`` name, so that those precede their records.
+
+        Raise if a later change has replaced such a file, so that the next attempt includes that change.
+        """
+        for entry in entries:
+            if (object_id := find_configuration_object_id(entry)) is None:
+                continue
+            with suppress(NotFoundError):
                 if self._is_pending(stored_object := (await read_entry(self._store, object_id))[0]):
                     await self._copy_object(stored_object)
+            if (current := await self._store.get(entry.key)) is None or current.value != entry.value:
+                message = f"Object {object_id} was replaced before its record was archived."
+                raise UnavailableError("transaction_conflict", message)
 
     def _is_pending(self, stored_object: StoredObject) -> bool:
         """An object with a lost chunk is never pending, because it would hide the lag of the others."""

@@ -41,6 +41,8 @@ def check_versions(federation: FederationOverview, unavailable_chunk_count: int)
         for label, items in numbers.items()
         if items
     ]
+    if federation.is_spec_unavailable:
+        sentences.append("The spec is unavailable, so no round runs.")
     if sentences:
         message = " ".join([*sentences, "Start their nodes, or run `fedmerge cluster repair --from-file`."])
         yield Alert(
