@@ -166,3 +166,19 @@ def test_mistake_is_refused_before_any_report_or_training(create_federation, tmp
         member.start_round()
     assert error.value.code == code
     assert not any(summary.own for summary in member.client.list_evaluations())
+
+
+def test_round_from_before_a_rollback_is_moved_onto_it(create_federation, tmp_path):
+    alliance = Alliance(create_federation, tmp_path, CLASS_NAMES, quorum=3)
+    (first := create_member(alliance)[0]).start_round()
+    alliance.operator.add_classes(["tea"])
+    alliance.run_round([1, 2, 3], class_names=CLASS_NAMES)
+    alliance.run_round([1, 2, 3], class_names=CLASS_NAMES)
+    rollback = alliance.operator.roll_back(1, round_number=3)
+    member = create_member(alliance)[0]
+    training = member.start_round()
+    assert (training.version.number, member.training_id) == (0, first.training_id)
+    assert member.finish_round({"0.weight": training.parameters["0.weight"] + 0.01}).round == 4
+    update = fedmerge.Update.load(member.client.get_state_path("update.safetensors"))
+    assert update.base_version == rollback.number
+    np.testing.assert_allclose(update.tensors["0.weight"], alliance.read_weight(1) + 0.005, atol=1e-6)

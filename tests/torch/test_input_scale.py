@@ -56,3 +56,19 @@ def test_wrong_scale_is_rejected_in_the_first_round_and_then_refused_before_the_
     for scale, check_inputs in ((0.5, True), (2, True), (4, False)):
         member = Member(config_paths[0], create_model(), create_batches(scale), check_inputs=check_inputs)
         assert member.start_round().number == 1
+
+
+def test_published_normalization_replaces_the_expected_scale(create_federation, tmp_path):
+    def run_round(scale):
+        return [train_member(path, scale) for path in federation.config_paths.values()][-1]()
+
+    save_model(model := create_model(), tmp_path / "initial")
+    options = {"importance": "kronecker", "initial_model": tmp_path / "initial"}
+    federation = create_federation(
+        3, spec=derive_spec(model, TEMPLATES), training_config={"scale": 1}, **options
+    )
+    federation.operator.change_training_config({"scale": 4})
+    run_round(1)  # These members had started with the earlier revision.
+    assert run_round(4).number == 2
+    with pytest.raises(InvalidInputError, match="the federation's have"):
+        train_member(federation.config_paths["member-00"], 1)

@@ -2,6 +2,7 @@
 
 import operator
 import os
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -17,11 +18,13 @@ from fedmerge.client.transfer import ProgressCallback, create_transfer_timer, tr
 from fedmerge.client.transport import (
     logger,
 )
+from fedmerge.client.unfinished_round import read_unfinished_revision
 from fedmerge.client.version_files import VersionFiles
 from fedmerge.client.version_queries import VersionQueries
 from fedmerge.client.versions import Version
 from fedmerge.errors import (
     IntegrityError,
+    NotFoundError,
 )
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.files import replace_file
@@ -53,11 +56,25 @@ class BaseClient(VersionQueries):
     ) -> TrainingConfig:
         """Return a revision of the operator's training configuration, by default that for the next upload.
 
+        While a ``Member`` has an unfinished round in the state directory, that is the revision of its round.
         One argument may select another: by its number, by a round, or by the round that trained a version.
         """
         selectors = {"revision": revision, "round": round_number, "version": version}
         query = {name: operator.index(value) for name, value in selectors.items() if value is not None}
-        if revision is None and not self.get_federation().training_config_revision:
+        if not query and self.credentials.member and not self.credentials.read_only:
+            if (number := read_unfinished_revision(self.get_state_path("member.json"))) == 0:
+                return TrainingConfig()
+            if number is not None:
+                with suppress(NotFoundError):  # A restore has lost it.
+                    return self._fetch_training_config({"revision": number})
+        return self._fetch_training_config(query)
+
+    def get_next_training_config(self) -> TrainingConfig:
+        """Return the revision for a training that starts now."""
+        return self._fetch_training_config({})
+
+    def _fetch_training_config(self, query: dict[str, int]) -> TrainingConfig:
+        if "revision" not in query and not self.get_federation().training_config_revision:
             return TrainingConfig()  # A cluster of an earlier release lacks the route.
         return self.transport.fetch_document(
             "get_training_config", TrainingConfig, query=query, federation=self.federation

@@ -297,12 +297,14 @@ class Endpoint:
         except ValidationError:
             code, message = "unexpected_response", f"{self.url} answered with HTTP status {response.status}."
             if response.status == errors.LimitExceededError.http_status:
-                code = "proxy_body_limit"
-                message += (
-                    " A proxy in front of the nodes limits the size of request bodies. The operator must "
-                    "raise that limit above the 16 MiB of a chunk, and above the size of an initial model."
+                return errors.LimitExceededError(
+                    "proxy_body_limit",
+                    f"{message} A proxy in front of the nodes limits the size of request bodies. The "
+                    "operator must raise that limit above the 16 MiB of a chunk, and above the size of an "
+                    "initial model.",
                 )
-        if response.status in _TRANSIENT_STATUSES:
+        # Without an error document, the answer is a proxy's, and says nothing about the request.
+        if response.status in _TRANSIENT_STATUSES or code == "unexpected_response":
             retry_after = response.headers.get("Retry-After", "")
             seconds = min(int(retry_after), _MAX_RETRY_AFTER_SECONDS) if retry_after.isdecimal() else 1
             return errors.UnavailableError(code, message, seconds)

@@ -47,7 +47,10 @@ def inherit_training_state(directory: Path, other_directories: Sequence[Path]) -
             if (source := max(record_paths, key=os.path.getmtime).parent) != directory:
                 for record_path, digest in digests.items():
                     if digest == digests[source / _RECORD_NAME]:  # One round can span several directories.
-                        for path in record_path.parent.glob("samples-*"):
+                        for path in (
+                            *record_path.parent.glob("samples-*"),
+                            *record_path.parent.glob("staged-*"),
+                        ):
                             shutil.copytree(path, directory / path.name, dirs_exist_ok=True)
                 for name in _TRAINING_NAMES:
                     _copy_file(source / name, directory / name)

@@ -12,12 +12,10 @@ from typing import TYPE_CHECKING
 from fedmerge.client.base import BaseClient
 from fedmerge.client.reviews import Measurement, normalize_measurement
 from fedmerge.client.transfer import (
-    SLICE_BYTES,
     ProgressCallback,
-    needs_small_parts,
     treat_downloads_as_optional,
 )
-from fedmerge.client.transport import add_request_headers, logger, wait_for_result
+from fedmerge.client.transport import logger, wait_for_result
 from fedmerge.client.versions import Version
 from fedmerge.errors import (
     ConflictError,
@@ -29,13 +27,13 @@ from fedmerge.errors import (
     UploadRejectedError,
 )
 from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.statements import SignedStatement
 from fedmerge.protocol.messages import (
-    BLINDED_HEADER,
     MAX_SMALL_UPDATE_BYTES,
-    REPEATED_MERGE_CODE,
     Evaluation,
     Receipt,
     RoundStatus,
+    Training,
     UploadStatus,
 )
 
@@ -59,6 +57,7 @@ class Client(BaseClient):
         *,
         wait: bool = False,
         on_progress: ProgressCallback | None = None,
+        training: Training | None = None,
     ) -> Receipt:
         """Upload an update, or the file of one, and return its receipt once it is durable.
 
@@ -67,11 +66,13 @@ class Client(BaseClient):
 
         If the update repeats a change that an undone version published, the call adds noise to it, and the
         receipt has the digest of the result.
+
+        With ``training``, the cluster refuses the update if it has rejected that training, or has accepted
+        another update of the member since the training started.
         """
-        from fedmerge.client.repeated_changes import RepeatedChanges
+        from fedmerge.client.upload_attempts import UploadAttempts
         from fedmerge.formats.tensor_file import CREATE_UPDATE_HINT
         from fedmerge.formats.update import Update
-        from fedmerge.formats.update_schema import CLASS_NAMES_KEY
 
         if isinstance(update, str | os.PathLike):
             update = Update.load(update)
@@ -80,52 +81,12 @@ class Client(BaseClient):
                 "not_an_update",
                 f"update is a {type(update).__name__}; expected an Update or its path. {CREATE_UPDATE_HINT}",
             )
-        changes = RepeatedChanges(self)
-        class_tensor_names = self.get_spec().class_tensor_names if CLASS_NAMES_KEY in update.arrays else ()
-        try:
-            receipt = self._send_update(changes.restore_blinding(update), wait, on_progress, {})
-        except ConflictError as error:
-            if error.code != REPEATED_MERGE_CODE:
-                raise
-            versions = self._list_chain(latest, 0) if (latest := self.get_latest_version()) else []
-            blinded = changes.blind_update(update, [version.manifest for version in reversed(versions)])
-            receipt = self._send_update(blinded, wait, on_progress, {BLINDED_HEADER: "true"})
-        changes.save_sketch(update, class_tensor_names)
-        return receipt
-
-    def get_uploaded_digest(self, update_digest: str) -> str:
-        """Return the digest that receipts and manifests give an update, to which ``upload`` can add noise."""
-        from fedmerge.client.repeated_changes import RepeatedChanges
-
-        blinding = RepeatedChanges(self).read_blinding(update_digest)
-        return blinding.digest if blinding else update_digest
-
-    def _send_update(
-        self, update: "Update", wait: bool, on_progress: ProgressCallback | None, headers: dict[str, str]
-    ) -> Receipt:
-        from fedmerge.client.upload import upload_small_update, upload_update
-
-        byte_count = sum(array.nbytes for array in update.arrays.values())
-        needs_streams = byte_count > SLICE_BYTES and needs_small_parts(self.transport)
-        is_small = byte_count < self._max_single_request_bytes and not needs_streams
-        refused_round_number = signed = None
+        attempts = UploadAttempts(self, update, training, on_progress, self._max_single_request_bytes)
+        refused_round_number = None
         while True:
             try:
-                if is_small and not headers:  # Another thread sends this request.
-                    receipt, signed = upload_small_update(
-                        self.transport, self.federation, update, on_progress
-                    )
-                else:
-                    with add_request_headers(headers):
-                        receipt = upload_update(
-                            self.transport, self.federation, self.get_spec, update, on_progress
-                        )
+                receipt, signed = attempts.send_update(self._list_manifests)
                 break
-            except InvalidInputError as error:
-                if not is_small or error.code != "digest_mismatch":
-                    raise
-                is_small = False  # The error of a chunk names the tensor.
-                continue
             except (ConflictError, UploadRejectedError) as error:
                 if error.code not in ("round_not_open", "round_closed"):
                     raise
@@ -134,10 +95,34 @@ class Client(BaseClient):
                     raise type(error)(error.code, message) from None
                 if refused_round_number is None:
                     logger.warning("%s The upload waits for the next round.", error)
-            round_number = self.wait_for_open_round().round
-            if round_number == refused_round_number:  # A new member is refused until the next round.
-                time.sleep(_STATUS_POLL_SECONDS)
-            refused_round_number = round_number
+            refused_round_number = self._wait_for_upload_round(refused_round_number)
+        self._record_receipt(update, receipt, signed)
+        return receipt
+
+    def _wait_for_upload_round(self, refused_number: int | None) -> int:
+        """Return an open round's number. A new member is refused until the round after ``refused_number``."""
+
+        def poll_round(deadline: float) -> int | None:
+            if (number := self.wait_for_open_round().round) == refused_number:
+                time.sleep(max(min(_STATUS_POLL_SECONDS, deadline - time.monotonic()), 0))
+                if time.monotonic() >= deadline:
+                    return None
+            return number
+
+        return wait_for_result(poll_round, None, "the next round")
+
+    def _list_manifests(self) -> list[Manifest]:
+        versions = self._list_chain(latest, 0) if (latest := self.get_latest_version()) else []
+        return [version.manifest for version in reversed(versions)]
+
+    def get_uploaded_digest(self, update_digest: str) -> str:
+        """Return the digest that receipts and manifests give an update, to which ``upload`` can add noise."""
+        from fedmerge.client.repeated_changes import RepeatedChanges
+
+        blinding = RepeatedChanges(self).read_blinding(update_digest)
+        return blinding.digest if blinding else update_digest
+
+    def _record_receipt(self, update: "Update", receipt: Receipt, signed: SignedStatement | None) -> None:
         try:
             self._evidence.keep_receipt(receipt, self.credentials.member, signed)
         except FedmergeError as error:
@@ -152,7 +137,6 @@ class Client(BaseClient):
                 "later version, create updates with base_version.",
                 receipt.round,
             )
-        return receipt
 
     def wait_for_version(self, receipt: Receipt, timeout: float | None = None) -> Version:
         """Block until the round of ``receipt`` is published, and return the version that includes the update.

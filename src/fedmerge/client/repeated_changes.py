@@ -75,6 +75,21 @@ def _sketch_tensor(
     return sketch_tensors(ModelArrays({name: array}, class_names if is_named else None, class_tensor_names))
 
 
+def create_sketch(update: Update, class_tensor_names: tuple[str, ...]) -> bytes:
+    """The sketch is linear, so the base's is subtracted only once a merge is repeated."""
+    class_names = update.class_names
+    with np.errstate(all="ignore"):  # An exploded update can overflow.
+        sketches = dict(sketch_tensors(ModelArrays(update.tensors, class_names, class_tensor_names)))
+        for name in update.quantized_names:  # Without the base, the call needs no download.
+            change = decode_tensor(update.arrays, name, None)
+            sketches |= _sketch_tensor(name, change, class_names, class_tensor_names)
+    arrays = {_SKETCH_PREFIX + name: sketch for name, sketch in sketches.items()}
+    arrays |= {key: array for key, array in update.arrays.items() if key == CLASS_NAMES_KEY}
+    metadata = {"base_version": str(update.base_version), "base_digest": update.base_digest or ""}
+    metadata[_QUANTIZED_FIELD] = json.dumps(sorted(update.quantized_names))
+    return b"".join(serialize_tensors(arrays, metadata))
+
+
 class RepeatedChanges:
     def __init__(self, client: "BaseClient") -> None:
         self._client = client
@@ -83,24 +98,21 @@ class RepeatedChanges:
         return self._client.get_state_path("uploads") / (digest + suffix)
 
     @translate_state_errors()
-    def save_sketch(self, update: Update, class_tensor_names: tuple[str, ...]) -> None:
-        """The sketch is linear, so the base's is subtracted only once a merge is repeated."""
-        path = self._get_path(update.digest, ".sketch")
-        class_names = update.class_names
-        with np.errstate(all="ignore"):  # An exploded update can overflow.
-            sketches = dict(sketch_tensors(ModelArrays(update.tensors, class_names, class_tensor_names)))
-            for name in update.quantized_names:  # Without the base, the call needs no download.
-                change = decode_tensor(update.arrays, name, None)
-                sketches |= _sketch_tensor(name, change, class_names, class_tensor_names)
-        arrays = {_SKETCH_PREFIX + name: sketch for name, sketch in sketches.items()}
-        arrays |= {key: array for key, array in update.arrays.items() if key == CLASS_NAMES_KEY}
-        metadata = {"base_version": str(update.base_version), "base_digest": update.base_digest or ""}
-        metadata[_QUANTIZED_FIELD] = json.dumps(sorted(update.quantized_names))
+    def delete_sketch(self, digest: str) -> None:
+        self._get_path(digest, ".sketch").unlink(missing_ok=True)
+
+    @translate_state_errors()
+    def save_sketch(self, digest: str, content: bytes) -> bool:
+        """Return whether the update had no sketch."""
+        is_new = not (path := self._get_path(digest, ".sketch")).exists()
+        if not is_new and path.read_bytes() == content:
+            return False
         create_directory(path.parent)
         with replace_file(path, 0o600) as file:
-            file.writelines(serialize_tensors(arrays, metadata))
+            file.write(content)
         for outdated in sorted(path.parent.glob("*.sketch"), key=os.path.getmtime)[:-_MAX_SKETCH_COUNT]:
             outdated.unlink(missing_ok=True)
+        return is_new
 
     @translate_state_errors()
     def read_blinding(self, digest: str) -> Blinding | None:

@@ -71,7 +71,7 @@ def treat_downloads_as_optional() -> Iterator[None]:
 def create_transfer_timer(transport: Transport) -> RetryTimer:
     """A transfer that has started outlasts a longer outage than a single call does."""
     timer_type = _OptionalFileTimer if _is_optional.get() else RetryTimer
-    return timer_type(transport.retry_timeout_seconds * _TRANSFER_TIMEOUT_FACTOR)
+    return transport.create_timer(timer_type, _TRANSFER_TIMEOUT_FACTOR)
 
 
 def needs_small_parts(transport: Transport) -> bool:

@@ -182,7 +182,7 @@ class Transport:
 
         A callable ``query`` is evaluated for each attempt.
         """
-        retry_timer = timer or self._create_timer()
+        retry_timer = timer or self.create_timer()
         body = None if request is None else request.model_dump_json().encode()
         headers = {} if request is None else {"Content-Type": "application/json"}
 
@@ -294,10 +294,11 @@ class Transport:
     def close(self) -> None:
         self._selector.close()
 
-    def _create_timer(self) -> RetryTimer:
+    def create_timer(self, timer_type: type[RetryTimer] = RetryTimer, factor: float = 1) -> RetryTimer:
+        """Within a wait, its deadline replaces ``factor`` times ``retry_timeout_seconds``."""
         if (deadline := _wait_deadline.get()) is None:
-            return RetryTimer(self.retry_timeout_seconds)
-        return RetryTimer(_MIN_FAILOVER_SECONDS, deadline)
+            return timer_type(factor * self.retry_timeout_seconds)
+        return timer_type(_MIN_FAILOVER_SECONDS, deadline)
 
     def _create_selector(self) -> None:
         self._endpoints = [Endpoint(url, self._context, self.is_balanced) for url in self._urls]
@@ -335,4 +336,4 @@ def parse_response(content: bytes, response_type: type[Document]) -> Document:
                 ) from None
         problem = error.errors()[0]
         message = f"The response is not a valid {response_type.__name__}: {problem['loc']}: {problem['msg']}"
-        raise FedmergeError("unexpected_response", message) from None
+        raise UnavailableError("unexpected_response", message) from None  # A proxy can answer with 200.

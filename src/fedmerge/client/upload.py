@@ -18,7 +18,7 @@ from fedmerge.client.transfer import (
     needs_small_parts,
     transfer_parts,
 )
-from fedmerge.client.transport import RetryTimer, Transport, logger, parse_response
+from fedmerge.client.transport import Transport, logger, parse_response
 from fedmerge.errors import ConflictError, FedmergeError
 from fedmerge.formats.initial_model import serialize_initial_model
 from fedmerge.formats.layout import plan_chunks
@@ -74,18 +74,19 @@ def _send_file(
     parts: Sequence[memoryview],
     on_progress: ProgressCallback | None,
     query: Mapping[str, str] | None = None,
+    added_headers: Mapping[str, str] | None = None,
 ) -> tuple[bytes, Mapping[str, str]]:
     """Send the concatenated ``parts`` in one request, and return the response's body and headers."""
     byte_count = sum(map(len, parts))
-    timer = RetryTimer(transport.retry_timeout_seconds)
+    timer, transfer_timeout = transport.create_timer(), create_transfer_timer(transport).timeout_seconds
     responses = []
 
     def send_body(id_headers: Mapping[str, str], report_amount: Callable[[int], None]) -> None:
         def report_progress(sent_bytes: int) -> None:
             report_amount(sent_bytes)
-            timer.timeout_seconds = create_transfer_timer(transport).timeout_seconds
+            timer.timeout_seconds = transfer_timeout
 
-        headers = {**_create_binary_headers(byte_count), **id_headers}
+        headers = {**_create_binary_headers(byte_count), **id_headers, **(added_headers or {})}
         body = _iterate_slices(parts, report_progress)
         with transport.open_response(
             route_name, path_parameters, timer, query=query, headers=headers, body=body
@@ -103,12 +104,22 @@ def _send_file(
 
 
 def upload_small_update(
-    transport: Transport, federation: str, update: Update, on_progress: ProgressCallback | None
+    transport: Transport,
+    federation: str,
+    update: Update,
+    on_progress: ProgressCallback | None,
+    added_headers: Mapping[str, str],
 ) -> tuple[Receipt, SignedStatement]:
     """Use one request and one connection."""
     body = memoryview(b"".join(serialize_tensors(update.arrays, build_update_metadata(update))))
     content, headers = _send_file(
-        transport, "upload_file", {"federation": federation}, [body], on_progress, {"digest": update.digest}
+        transport,
+        "upload_file",
+        {"federation": federation},
+        [body],
+        on_progress,
+        {"digest": update.digest},
+        added_headers,
     )
     _warn_if_published(headers.get(INCLUDING_VERSION_HEADER))
     signed = parse_response(headers.get(SIGNED_RECEIPT_HEADER, "").encode(), SignedStatement)
@@ -121,6 +132,7 @@ def upload_update(
     get_spec: Callable[[], ModelSpec],
     update: Update,
     on_progress: ProgressCallback | None,
+    before_commit: Callable[[], object] = lambda: None,
 ) -> Receipt:
     """Send the chunks that the cluster lacks and commit. An accepted update returns its receipt at once."""
     if CLASS_NAMES_KEY in update.arrays:  # The cluster can check the names only after the transfer.
@@ -138,6 +150,7 @@ def upload_update(
         try:
             may_split = restart_count <= _MAX_SPLIT_RESTART_COUNT and not transport.is_balanced
             _send_chunks(transport, federation, get_spec(), update, status, on_progress, may_split)
+            before_commit()
             return transport.fetch_document(
                 "commit_upload",
                 Receipt,

@@ -116,10 +116,10 @@ class Member:
         """Return the update as the reply's ``ArrayRecord``. ``update_options`` go to ``create_update``."""
         if (create_update := self._training.prepare_update(update_options)) is None:
             raise InvalidInputError("round_not_started", "finish_round was already called for this message.")
-        update = create_update(None, noise_seed=self._noise_seed, quantize_changes=False)
+        update, drift = create_update(None, noise_seed=self._noise_seed, quantize_changes=False)
         self._training.complete_round()
         self._sample_directory.cleanup()
-        self._state[_DRIFT_RECORD_KEY] = ArrayRecord({"file": records.encode_file(self._trainer.state.save)})
+        self._state[_DRIFT_RECORD_KEY] = ArrayRecord({"file": records.encode_file(drift.save)})
         return ArrayRecord({records.UPDATE_KEY: records.encode_file(update.save)})
 
     def _read_file(self, key: str, load: Callable[[Path], records.Content]) -> records.Content | None:

@@ -157,7 +157,7 @@ class MemberCallback(Callback):
                 for key in axes.keys() & state.keys() if isinstance(state, dict) else ():
                     class_tensors.setdefault(name, {})[key] = state[key]
                     state[key] = select_label_rows(state[key], axes[key], current.mapping)
-        checkpoint[_CHECKPOINT_KEY] = {"base_name": current.base_name, "class_tensors": class_tensors}
+        checkpoint[_CHECKPOINT_KEY] = {"base_name": current.training_name, "class_tensors": class_tensors}
 
     def _list_class_axes(self, pl_module: nn.Module) -> dict[str, int]:
         """Return the class tensors of the member's model and of its copies among the submodules."""

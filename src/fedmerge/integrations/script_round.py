@@ -67,7 +67,7 @@ class ScriptRound:
     def _load_round(self, holders: Sequence[Any], has_checkpoint: bool) -> None:
         member = self.member
         assert member is not None
-        is_repeated = self._owns_round and self.current is not None and has_checkpoint
+        is_repeated = self._owns_round and has_checkpoint and member.can_continue_round()
         self._copies = ModelCopies(member.model, holders)
         if self.current is None or (self._owns_round and not is_repeated):
             member.start_round(restart=not has_checkpoint)
@@ -78,9 +78,10 @@ class ScriptRound:
         self._hook = member.adapt_logits()
         self._copies.load_starting_point(current)
 
-    def accepts_checkpoint(self, base_name: str | None) -> bool:
-        """Whether a checkpoint that was saved with ``CurrentRound.base_name`` belongs to this round."""
-        return self._may_have_checkpoint and self.current is not None and self.current.base_name == base_name
+    def accepts_checkpoint(self, training_name: str | None) -> bool:
+        """Whether a checkpoint that was saved with ``CurrentRound.training_name`` belongs to this round."""
+        current = self.current
+        return self._may_have_checkpoint and current is not None and current.training_name == training_name
 
     def attach_optimizers(self, optimizers: Iterable[Any]) -> None:
         assert self.member is not None

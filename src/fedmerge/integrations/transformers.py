@@ -82,7 +82,7 @@ class MemberCallback(TrainerCallback):
         """Mark the checkpoint, which is complete by now, with its round."""
         directory = Path(args.output_dir, f"{PREFIX_CHECKPOINT_DIR}-{state.global_step}")
         if args.should_save and directory.is_dir() and (current := self._round.current):
-            (directory / _ROUND_FILE_NAME).write_text(current.base_name)
+            (directory / _ROUND_FILE_NAME).write_text(current.training_name)
 
     def _run_round(
         self, train: Callable[..., Any], resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any

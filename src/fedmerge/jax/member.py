@@ -21,6 +21,7 @@ from fedmerge.jax.estimation import ImportanceEstimator, IndexedInputs, Samples
 from fedmerge.jax.rounds import Round
 from fedmerge.jax.tracing import Apply, Tensors
 from fedmerge.member.instructions import Instructions
+from fedmerge.member.lifecycle import RoundPlan, TrainingLifecycle
 from fedmerge.member.reports import select_scored_classes
 from fedmerge.member.state import MemberState
 
@@ -68,8 +69,15 @@ class Member:
         self._validation_data = validation_data and _parse_samples(*validation_data, "validation_data[1]")
         self._class_names = None if class_names is None else parse_class_names(class_names)
         self._state = MemberState(self.client)
+        self._lifecycle = TrainingLifecycle(self.client, self._state)
+        self._plan: RoundPlan
         self._round: Round | None = None
         self._instructions: Instructions | None = None
+
+    @property
+    def training_id(self) -> str | None:
+        """Identifies the training in progress, also after a restart. Name its checkpoints after it."""
+        return (self._plan.training_id or self._round.version.model_digest) if self._round else None
 
     @property
     def training_config(self) -> dict[str, Any]:
@@ -98,13 +106,9 @@ class Member:
                 self._state.release_ownership()
 
     def _load_round(self, restart: bool) -> Round:
-        client, state = self.client, self._state
-        if not restart and (unfinished := state.read_unfinished_round()):
-            spec, version, training_config = unfinished
-        else:
-            state.wait_for_pending_update()
-            version = self._review_latest_version()
-            spec, training_config = client.get_spec(), client.get_training_config()
+        client, lifecycle = self.client, self._lifecycle
+        plan = lifecycle.plan_round(restart, self._review_latest_version)
+        spec, version = plan.spec, plan.base
         if version is None:
             message = "The federation has no version; a JAX member needs `federation create --initial-model`."
             raise InvalidInputError("no_version", message)
@@ -119,12 +123,22 @@ class Member:
             self._find_label_rows(spec),
             version,
             read_model(client.download_model(version), spec=spec),
-            state.read_mean_step(version),
-            state.read_drift_state(),
+            lifecycle.read_mean_step(version),
+            lifecycle.read_drift_state(),
         )
-        self._instructions = Instructions.download(client, training_config)
-        state.record_round_start(spec, version, training_config.revision)
+        self._instructions, self._plan = Instructions.download(client, plan.training_config), plan
+        lifecycle.record_start(plan)
+        lifecycle.check_training_config(plan.training_config.revision, is_required=True)
         return started
+
+    def _save_update(self, current: Round, tensors: Tensors) -> None:
+        """Save the update, and then replace it if a version was published during the training."""
+        noise_seed = self._state.read_record().noise_seed
+        self._lifecycle.save_update(self._plan, *current.create_update(tensors, noise_seed), {})
+        self._round = None
+        if (newer := self._lifecycle.fetch_newer_base(self._plan)) is not None:
+            self._state.replace_update(*current.create_update(tensors, noise_seed, newer))
+        self._state.discard_unfinished_round()
 
     def finish_round(self, tensors: Tensors) -> Receipt:
         """Create, save and upload the update of the trained ``tensors``. Others keep the version's values.
@@ -134,12 +148,8 @@ class Member:
         self._state.acquire_ownership()
         try:
             if self._round is not None:
-                self._state.save_update(
-                    *self._round.create_update(tensors, self._state.read_record().noise_seed), {}
-                )
-                self._round = None
-            if (receipt := self._state.upload_update()) is None:
-                raise InvalidInputError("round_not_started", "Call start_round before finish_round.")
+                self._save_update(self._round, tensors)
+            receipt = self._lifecycle.upload_update()
         finally:
             if self._round is None:
                 self._state.release_ownership()

@@ -30,6 +30,8 @@ from fedmerge.jax.estimation import ImportanceEstimator, Samples
 from fedmerge.jax.tracing import Apply, Tensors
 from fedmerge.member import recipe
 from fedmerge.member.drift import DriftState, arrange_rows, name_rows
+from fedmerge.member.lifecycle import NewerBase
+from fedmerge.member.rebasing import list_rebased_tensors, rebase_array
 
 
 class Round:
@@ -112,8 +114,10 @@ class Round:
         correction = optax.GradientTransformation(lambda _: jnp.zeros((), jnp.int32), add_correction)
         return optax.chain(optax.clip_by_global_norm(recipe.MAX_GRADIENT_NORM), optimizer, correction)
 
-    def create_update(self, trained: Tensors, noise_seed: int) -> tuple[Update, DriftState]:
-        """A tensor that ``trained`` lacks keeps the version's value."""
+    def create_update(
+        self, trained: Tensors, noise_seed: int, newer: NewerBase | None = None
+    ) -> tuple[Update, DriftState]:
+        """A tensor that ``trained`` lacks keeps the version's value. The change is moved onto ``newer``."""
         spec, base = self.spec, self._base
         tensors = {**base, **{name: np.array(tensor) for name, tensor in trained.items()}}
         for tensor in spec.tensors:  # JAX narrows 64-bit types.
@@ -121,10 +125,18 @@ class Round:
                 NUMPY_DTYPES[tensor.dtype], copy=False
             )
         validate_model_entries(spec, [describe_array(*item) for item in tensors.items()])
+        version, update_base, weights = self.version, base, dict(tensors)
+        if newer is not None:
+            version, update_base = newer.version, newer.model.arrange_classes(spec.class_names, spec)
+            update_base.path = newer.model.path
+            for tensor in list_rebased_tensors(spec):
+                name = tensor.name
+                rebased = rebase_array(tensor, tensors[name], base[name], update_base[name], newer.age)
+                weights[name] = rebased.astype(tensors[name].dtype)
         arrays = self._estimator.compute_arrays(
-            tensors, base, np.random.default_rng(self.version.number), noise_seed
+            weights, update_base, np.random.default_rng(version.number), noise_seed
         )
-        arrays |= {WEIGHT_PREFIX + name: tensor for name, tensor in tensors.items()}
+        arrays |= {WEIGHT_PREFIX + name: tensor for name, tensor in weights.items()}
         if spec.class_names is not None:
             arrays[CLASS_NAMES_KEY] = encode_row_names(spec.class_names)
         if self._uses_loss:
@@ -132,7 +144,9 @@ class Round:
         if self._step_count:
             arrays[DRIFT_CORRECTED_KEY] = np.array(True)
             arrays[STEP_COUNT_KEY] = np.array(self._step_count, np.float32)
-        update = Update(arrays, self._sample_count, self.version).omit_unchanged_tensors(spec, str(base.path))
+        update = Update(arrays, self._sample_count, version).omit_unchanged_tensors(
+            spec, str(update_base.path)
+        )
         pending = {
             name: np.asarray(
                 np.subtract(base[name], tensors[name], dtype=np.float32)

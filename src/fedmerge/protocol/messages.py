@@ -25,6 +25,11 @@ REPEATED_MERGE_CODE = "repeated_merge"
 BLINDED_HEADER = "Fedmerge-Blinded"
 """An upload's answer to that refusal: its change repeats none of the member's in an undone merge."""
 
+ALREADY_REJECTED_CODE = "already_rejected"
+ALREADY_CANCELLED_CODE = "already_cancelled"
+ORIGIN_HEADER = "Fedmerge-Origin"
+"""On the start of an upload: an ``UploadOrigin`` as JSON. Nodes of earlier releases ignore it."""
+
 SIGNED_RECEIPT_HEADER = "Fedmerge-Signed-Receipt"
 """On the response to ``upload_file``: the JSON that ``get_signed_receipt`` returns."""
 
@@ -201,6 +206,28 @@ class Receipt(Schema):
     upload_id: str
     round: int
     digest: Digest
+
+
+class Training(StoredRecord):
+    """One training of a member, from ``start_round`` to its receipt. ``id`` is random.
+
+    It started from ``start_version``, or 0 without one, after the member's earlier updates had ended.
+    """
+
+    id: Digest
+    start_version: NonNegativeInt
+
+
+class UploadOrigin(Schema):
+    """What an update was derived from. ``source_digest`` is its digest before it was blinded."""
+
+    source_digest: Digest | None = None
+    training: Training | None = None
+
+    @property
+    def identifiers(self) -> tuple[str, ...]:
+        """The values, besides the digest, by which the cluster recognizes a repetition."""
+        return tuple(filter(None, (self.source_digest, self.training.id if self.training else None)))
 
 
 class ChunkTarget(Schema):

@@ -74,7 +74,7 @@ class FederationKeys:
         return Key(f"{self.data_prefix}descriptors/{upload_id}", UpdateDescriptor, is_compressed=True)
 
     def get_receipt_key(self, member: str, digest: str) -> Key[records.UploadReference]:
-        """The last accepted upload of an update. It is per member, so it reveals nothing about others."""
+        """The last accepted upload of an update or a training. It is per member, so it reveals no other's."""
         return Key(f"{self.data_prefix}receipts/{member}/{digest}", records.UploadReference)
 
     def get_participation_prefix(self, round_number: int) -> str:

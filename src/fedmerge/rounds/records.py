@@ -178,6 +178,8 @@ class Upload(StoredRecord):
     digest: str
     base_version: int
     spec_digest: str | None = None
+    origin_identifiers: tuple[str, ...] = Field(default=(), exclude_if=lambda value: not value)
+    """Those of ``UploadOrigin``. Each gets a receipt key when the upload is accepted."""
     state: Literal["pending", "accepted", "rejected"] = "pending"
     reason: ErrorDetail | None = None
     was_accepted: bool = False

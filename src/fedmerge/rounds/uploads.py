@@ -6,47 +6,30 @@ Each one reads the federation record first and so guards on it: it commits only 
 import uuid
 from collections.abc import Awaitable, Callable
 
-from fedmerge.errors import ConflictError, NotFoundError, UploadRejectedError
+from fedmerge.errors import ConflictError, UploadRejectedError
 from fedmerge.formats.digest import UpdateDescriptor
-from fedmerge.protocol.messages import ErrorDetail, Receipt, UploadStatus
+from fedmerge.protocol.messages import ErrorDetail, UploadOrigin, UploadStatus
 from fedmerge.rounds import lifecycle
 from fedmerge.rounds.bases import identify_base
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Acceptance, Federation, Participation, Upload, UploadReference
 from fedmerge.rounds.repeated_merges import check_unblinded_upload
-from fedmerge.rounds.repository import Reader, Transaction
+from fedmerge.rounds.repeated_trainings import find_counted_upload
+from fedmerge.rounds.repository import Transaction
+from fedmerge.rounds.upload_status import describe_closed_round
+from fedmerge.rounds.upload_status import read_participation as read_participation
+from fedmerge.rounds.upload_status import read_upload as read_upload
+from fedmerge.rounds.upload_status import read_visible_upload as read_visible_upload
+from fedmerge.rounds.upload_status import resolve_upload as resolve_upload
 from fedmerge.storage.object_index import build_commit, build_deletion
 from fedmerge.storage.records import StoredObject
 
 # These bound the disk space and the records that one member can occupy in a round.
 MAX_PENDING_UPLOAD_COUNT = 3
 MAX_UPLOAD_COUNT = 1000
+_UNKNOWN_ORIGIN = UploadOrigin()
 
 ConfirmChunks = Callable[[Upload], Awaitable[StoredObject]]
-
-
-async def read_upload(reader: Reader, federation_name: str, upload_id: str) -> Upload:
-    upload = await reader.read_record(FederationKeys(federation_name).get_upload_key(upload_id))
-    if upload is None:
-        raise _create_not_found_error(upload_id)
-    return upload
-
-
-async def read_visible_upload(
-    reader: Reader, federation: Federation, upload_id: str, viewer: str | None
-) -> Upload:
-    """Read an upload. One that ``viewer`` may not read is indistinguishable from an unknown one."""
-    upload = await read_upload(reader, federation.name, upload_id)
-    if not federation.is_visible_to(viewer, upload.member, upload.round):
-        raise _create_not_found_error(upload_id)
-    return upload
-
-
-async def read_participation(
-    reader: Reader, federation_name: str, round_number: int, member: str
-) -> Participation:
-    key = FederationKeys(federation_name).get_participation_key(round_number, member)
-    return await reader.read_record(key) or Participation(member=member)
 
 
 async def read_last_acceptance_time(transaction: Transaction, federation: Federation) -> float | None:
@@ -60,35 +43,6 @@ async def read_last_acceptance_time(transaction: Transaction, federation: Federa
     return last.time or transaction.now
 
 
-async def resolve_upload(reader: Reader, federation: Federation, upload: Upload) -> UploadStatus:
-    """Combine an upload with the end of its round. ``upload`` must have been read after ``federation``.
-
-    One transaction ends a round of any size, so it cannot rewrite the round's uploads.
-    """
-    status = UploadStatus(
-        upload_id=upload.upload_id,
-        member=upload.member,
-        round=upload.round,
-        digest=upload.digest,
-        state=upload.state,
-        reason=upload.reason,
-    )
-    if upload.state == "rejected":
-        return status
-    receipt = Receipt(upload_id=upload.upload_id, round=upload.round, digest=upload.digest)
-    if upload.round >= federation.round.number:
-        return status.model_copy(update={"receipt": receipt if upload.state == "accepted" else None})
-    outcome = await reader.read_record(FederationKeys(federation.name).get_outcome_key(upload.round))
-    assert outcome is not None
-    if outcome.reason is not None or upload.state == "pending":
-        reason = outcome.reason or _describe_closed_round(upload.round)
-        return status.model_copy(update={"state": "rejected", "reason": reason})
-    discount = next((item for item in outcome.discounts if item.member == upload.member), None)
-    return status.model_copy(
-        update={"state": "published", "receipt": receipt, "version": outcome.version, "discount": discount}
-    )
-
-
 async def start_upload(
     transaction: Transaction,
     federation_name: str,
@@ -96,16 +50,14 @@ async def start_upload(
     descriptor: UpdateDescriptor,
     spec_digest: str,
     is_blinded: bool = False,
+    origin: UploadOrigin = _UNKNOWN_ORIGIN,
 ) -> tuple[UploadStatus, bool]:
     """Return the upload of an update that fits the spec ``spec_digest``, and whether it is new."""
     keys = FederationKeys(federation_name)
     federation = await transaction.read_federation(federation_name)
     current = federation.round
-    if accepted := await transaction.read_record(keys.get_receipt_key(member, descriptor.digest)):
-        upload = await read_upload(transaction, federation_name, accepted.upload_id)
-        status = await resolve_upload(transaction, federation, upload)
-        if status.receipt is not None and federation.is_own_round(member, upload.round):
-            return status, False
+    if counted := await find_counted_upload(transaction, federation, member, descriptor.digest, origin):
+        return counted, False
     participation = await read_participation(transaction, federation_name, current.number, member)
     lifecycle.check_round_open(federation)
     if member not in current.members:
@@ -145,6 +97,7 @@ async def start_upload(
         digest=descriptor.digest,
         base_version=base_version,
         spec_digest=spec_digest,
+        origin_identifiers=origin.identifiers,
     )
     pending = (*participation.pending, UploadReference(upload_id=upload.upload_id, digest=upload.digest))
     transaction.put_record(keys.get_upload_key(upload.upload_id), upload)
@@ -187,7 +140,8 @@ async def advance_upload(
         transaction.put_record(
             keys.get_participation_key(upload.round, member), participation.model_copy(update=changes)
         )
-        transaction.put_record(keys.get_receipt_key(member, upload.digest), reference)
+        for identifier in (upload.digest, *upload.origin_identifiers):
+            transaction.put_record(keys.get_receipt_key(member, identifier), reference)
         transaction.put_record(
             keys.last_acceptance, Acceptance(upload_id=upload_id, digest=upload.digest, time=transaction.now)
         )
@@ -298,10 +252,6 @@ def _add_rejection_event(
     )
 
 
-def _create_not_found_error(upload_id: str) -> NotFoundError:
-    return NotFoundError("upload_not_found", f"Upload {upload_id!r} does not exist.")
-
-
 def _remove_upload(participation: Participation, upload_id: str) -> tuple[UploadReference, ...]:
     return tuple(reference for reference in participation.pending if reference.upload_id != upload_id)
 
@@ -313,18 +263,11 @@ def _find_commit_refusal(
         # If a concurrent request committed this same upload, the guard on the upload forces another attempt.
         return _describe_second_update(upload.round, participation.accepted)
     if not federation.round.is_open:
-        return _describe_closed_round(upload.round)
+        return describe_closed_round(upload.round)
     if upload.base_version < federation.oldest_base_version:
         message = f"A rollback followed base_version {upload.base_version}. Train from the latest version."
         return ErrorDetail(code="base_version_too_old", message=message)
     return None
-
-
-def _describe_closed_round(number: int) -> ErrorDetail:
-    message = (
-        f"Round {number} closed before the upload was complete. Send the update again for the next round."
-    )
-    return ErrorDetail(code="round_closed", message=message)
 
 
 def _describe_second_update(number: int, accepted: UploadReference) -> ErrorDetail:

@@ -39,16 +39,20 @@ from fedmerge.node.api.signatures import sign_receipt
 from fedmerge.node.api.update_file import UpdateFile, read_tensor
 from fedmerge.node.capacity import check_merge_fits, compute_rank_factor
 from fedmerge.protocol.messages import (
+    ALREADY_CANCELLED_CODE,
+    ALREADY_REJECTED_CODE,
     BACKLOGS_ADAPTER,
     BACKLOGS_HEADER,
     BLINDED_HEADER,
     INCLUDING_VERSION_HEADER,
     MIN_BACKLOG_BYTES,
+    ORIGIN_HEADER,
     SIGNED_RECEIPT_HEADER,
     ChunkTarget,
     ErrorDetail,
     Receipt,
     UploadFileQuery,
+    UploadOrigin,
     UploadStatus,
     WaitQuery,
 )
@@ -63,6 +67,8 @@ from fedmerge.storage.chunk_parts import PART_BYTES, list_part_sizes
 from fedmerge.storage.records import StoredObject
 
 _MAX_BACKLOG_COUNT = 32  # A proxy limits the size of the response headers.
+# These concern only the transfer, or repeat a rejection that is recorded already.
+_UNRECORDED_CODES = ("incomplete_body", "digest_mismatch", ALREADY_CANCELLED_CODE, ALREADY_REJECTED_CODE)
 # The chunk matched its digest, so sending it again cannot help. Any other error leaves the upload pending.
 _VALUE_ERROR_CODES = (
     "non_finite_value",
@@ -252,7 +258,10 @@ def _load_update(
 
 async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[UploadStatus, bool]:
     """A repeated request can return a rejected upload. Raising here would record that rejection again."""
-    federation = call.federation
+    federation, header = call.federation, call.request.headers.get(ORIGIN_HEADER, "{}")
+    origin = UploadOrigin.parse_document(
+        header.encode(errors="replace"), "invalid_request", f"The header {ORIGIN_HEADER}", is_stored=True
+    )
     spec = await call.node.get_spec(federation.name, federation.spec_digest)
     if spec.class_names is not None and CLASS_NAMES_KEY not in descriptor.tensors_by_key:
         # An update that was accepted before the classes had names still returns its receipt.
@@ -294,6 +303,7 @@ async def _register_update(call: Call, descriptor: UpdateDescriptor) -> tuple[Up
             descriptor,
             spec.digest,
             BLINDED_HEADER in call.request.headers,
+            origin,
         )
         if is_new and conflict:
             call.require_client_request_id(conflict)
@@ -344,7 +354,7 @@ async def _record_refusal(call: Call) -> AsyncIterator[None]:
     try:
         yield
     except (InvalidInputError, LimitExceededError, UploadRejectedError) as error:
-        if error.code not in ("incomplete_body", "digest_mismatch"):  # These concern only the transfer.
+        if error.code not in _UNRECORDED_CODES:
             reason = ErrorDetail(code=error.code, message=error.message[:1000])
             await call.run_transaction(
                 uploads.record_refusal, call.get_member(), reason, call.request_id.revision

@@ -1,6 +1,6 @@
 """A member's whole part in a federation, around its own training loop."""
 
-import logging
+import hashlib
 import math
 import os
 from collections.abc import Iterable, Iterator
@@ -15,7 +15,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from fedmerge.client import Client, Version
-from fedmerge.errors import FedmergeError, InvalidInputError
+from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import RowNames
 from fedmerge.formats.model_export import ModelExport
 from fedmerge.member.instructions import Instructions
@@ -44,8 +44,6 @@ from fedmerge.torch.model.losses import LossFunction, ScoreFunction, refuse_clas
 from fedmerge.torch.model.sharding import is_sharded_module, unshard_model
 from fedmerge.torch.model.state import ModelSource
 from fedmerge.torch.unknown_threshold import DEFAULT_REJECTION_RATE
-
-logger = logging.getLogger("fedmerge")
 
 
 class _UnpickledMember:
@@ -156,6 +154,13 @@ class Member:
         return self._training.describe_round()
 
     @property
+    def training_id(self) -> str | None:
+        """Identifies the training in progress, also after a restart. Name its checkpoints after it."""
+        if (current := self.current_round) is None:
+            return None
+        return current.training_id or hashlib.sha256(current.base_name.encode()).hexdigest()
+
+    @property
     def row_names(self) -> RowNames | None:
         """The class of each of the model's logits, once a version with a catalog is loaded."""
         return self._training.get_row_names()
@@ -202,7 +207,7 @@ class Member:
     ) -> Iterator[Version | None]:
         """Yield the result of ``start_round``, and call ``finish_round`` after the loop's body has trained.
 
-        Outages delay the loop, and a withdrawn base costs only that round's update. It raises
+        Outages and recoveries delay the loop, and a refusal costs only that round's update. It raises
         ``UnavailableError`` if one wait exceeds ``timeout`` seconds, and ends after ``round_count`` rounds.
         A ``break`` leaves the round unfinished, unless the body has called ``finish_round``.
         """
@@ -217,20 +222,24 @@ class Member:
                 self._context.loop_timeout = None
 
     def _finish_unattended_round(self) -> None:
-        self._save_round({})
         try:
-            self._upload_round()
-        except FedmergeError as error:
-            if error.code not in ("already_uploaded", "base_version_too_old"):
-                raise
-            logger.warning("The round's update was refused (%s): %s", error.code, error)
+            self._save_round({})
+            self._ranks.run_on_first_rank(self._exchange.upload_unattended)
+        finally:
+            self._release_idle_directory()
+
+    def can_continue_round(self) -> bool:
+        """Whether a round is in progress, and the cluster can still merge its update."""
+        return self._training.is_in_round and self._context.run_round_step(
+            self._exchange.can_continue_round, "the versions"
+        )
 
     def _start_round(self, restart: bool, monitors_base: bool) -> Version | None:
         self._training.refuse_destroyed_group()
         self._ranks.run_on_first_rank(self._state.acquire_ownership)
         try:
             version = self._load_round(restart, monitors_base)
-            self._context.call_cluster(partial(self._exchange.report_start, version), "the scores")
+            self._context.run_round_step(partial(self._exchange.report_start, version), "the scores")
             return version
         finally:
             self._release_idle_directory()
@@ -244,21 +253,28 @@ class Member:
         self._exchange.discard_created_update()
         with unshard_model(self._model):
             self._context.inspect_data()
-            prepared = self._context.call_cluster(
+            prepared = self._context.run_round_step(
                 partial(self._exchange.prepare_round, restart, self._instructions), "the next round"
             )
-            self._trainer.state, self._instructions = prepared.drift, prepared.instructions
+            self._trainer.state, self._instructions, plan = (
+                prepared.drift,
+                prepared.instructions,
+                prepared.plan,
+            )
             settings = RoundSettings(
                 prepared.importance,
                 adopt_sample_directories(self.client.get_state_path("samples"), self._ranks),
-                prepared.is_continued,
-                BaseMonitor(self.client, prepared.version) if prepared.version and monitors_base else None,
+                plan.is_continued,
+                BaseMonitor(self.client, plan.base) if plan.base and monitors_base else None,
                 # The corrected program then starts a new round, and replaces this call's report.
-                None if prepared.is_continued or self._ranks.rank else self._state.discard_unfinished_round,
+                None if plan.is_continued or self._ranks.rank else self._state.discard_unfinished_round,
+                plan.training_id,
+                prepared.rejected_training_ids,
+                plan.has_base_preprocessing,
             )
             self._training.start_round(prepared.start, settings)
         self._has_unfinished_round = True
-        return prepared.version
+        return plan.base
 
     def attach_optimizer(self, optimizer: Optimizer) -> None:
         """Make each ``optimizer.step()`` clip the gradients and add a part of the drift correction.
@@ -294,26 +310,26 @@ class Member:
         ``update_options`` go to ``create_update``. After a failure, a repeated call or the next
         ``start_round`` resumes the upload.
         """
-        self._save_round(update_options)
-        return self._upload_round()
+        try:
+            self._save_round(update_options)
+            return self._ranks.run_on_first_rank(self._exchange.upload_update)
+        finally:
+            self._release_idle_directory()
 
     def _save_round(self, update_options: dict[str, Any]) -> None:
         self._training.check_rank_count()
         with unshard_model(self._model):
-            if (create_update := self._training.prepare_update(update_options)) is not None:
-                # The loader may call all_reduce. start_round has checked the model and loss_function.
-                with allow_all_reduce():
-                    self._ranks.run_on_first_rank(partial(self._exchange.save_update, create_update))
-                self._training.complete_round()
-                self._has_unfinished_round = False
-            else:
+            if (create_update := self._training.prepare_update(update_options)) is None:
                 self._ranks.run_on_first_rank(self._state.acquire_ownership)
-
-    def _upload_round(self) -> Receipt:
-        try:
-            return self._context.call_cluster(self._exchange.upload_update, "the upload")
-        finally:
-            self._release_idle_directory()
+                return
+            # The loader may call all_reduce. start_round has checked the model and loss_function.
+            with allow_all_reduce():
+                self._ranks.run_on_first_rank(partial(self._exchange.save_update, create_update))
+                try:
+                    self._ranks.run_on_first_rank(partial(self._exchange.refresh_update, create_update))
+                finally:
+                    self._training.complete_round()
+                    self._has_unfinished_round = False
 
     def load_version(self, version: Version | int | None = None, *, personalize: bool = False) -> Version:
         """Load a version for production, by default the best approved one. It ends a round in progress.

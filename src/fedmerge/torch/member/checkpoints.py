@@ -24,6 +24,7 @@ class RoundProgress(StoredRecord):
     """What the steps from ``base`` have accumulated. It is the same on all ranks."""
 
     base: str
+    training_id: str | None = None
     rate_sums: Mapping[str, float] = {}
     step_counts: Mapping[str, int] = {}
     estimated_counts: Mapping[str, float] = {}

@@ -1,6 +1,5 @@
 """The objects that a ``Member`` uses both in a round and to deploy a version."""
 
-import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -9,15 +8,14 @@ from typing import TypeVar
 from torch import nn
 
 from fedmerge.client import Client
-from fedmerge.client.transport import RetryTimeoutError, wait_for_result
+from fedmerge.errors import ConflictError, FedmergeError, InvalidInputError
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.member.retries import is_outage, is_transient, retry_call
 from fedmerge.member.state import MemberState
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.reviewer import VersionReviewer
 from fedmerge.torch.member.training import LocalTraining
 from fedmerge.torch.member.training_data import NamedCounts
-
-logger = logging.getLogger("fedmerge")
 
 Result = TypeVar("Result")
 
@@ -33,23 +31,27 @@ class MemberContext:
     training: LocalTraining
     reviewer: VersionReviewer
     loop_timeout: float | None = None
+    _has_known_classes: bool = False
 
     def call_cluster(self, function: Callable[[], Result], subject: str) -> Result:
         """Call ``function`` on rank 0. Within ``iterate_rounds``, it is repeated until an outage ends."""
+        return self.ranks.run_on_first_rank(partial(self.retry_in_loop, function, subject, is_outage))
 
-        def attempt_call(_deadline: float) -> list[Result] | None:
-            try:
-                return [function()]
-            except RetryTimeoutError as error:  # A transfer has a timeout of its own.
-                logger.warning("Still waiting for %s: %s", subject, error)
-                return None
+    def run_round_step(self, function: Callable[[], Result], subject: str) -> Result:
+        """Like ``call_cluster``, but it also outlasts a change of the cluster's state during the call."""
+        return self.ranks.run_on_first_rank(partial(self.retry_in_loop, function, subject))
 
-        if (timeout := self.loop_timeout) is None:
-            return self.ranks.run_on_first_rank(function)
-        return self.ranks.run_on_first_rank(lambda: wait_for_result(attempt_call, timeout, subject)[0])
+    def retry_in_loop(
+        self,
+        function: Callable[[], Result],
+        subject: str,
+        should_retry: Callable[[FedmergeError], bool] = is_transient,
+    ) -> Result:
+        timeout = self.loop_timeout
+        return function() if timeout is None else retry_call(function, should_retry, timeout, subject)
 
     def inspect_data(self, spec: ModelSpec | None = None) -> None:
-        self.training.inspect_data(*self.call_cluster(partial(self._fetch_data_context, spec), "the spec"))
+        self.training.inspect_data(*self.run_round_step(partial(self._fetch_data_context, spec), "the spec"))
         self.ranks.run_on_first_rank(self._check_validation_inputs)
 
     def _check_validation_inputs(self) -> None:
@@ -58,5 +60,12 @@ class MemberContext:
 
     def _fetch_data_context(self, spec: ModelSpec | None) -> tuple[ModelSpec, NamedCounts]:
         spec = spec or self.client.get_spec()
-        self.training.trainer.check_class_names(spec)
+        try:
+            self.training.trainer.check_class_names(spec)
+        except InvalidInputError as error:
+            if not (self._has_known_classes and self.loop_timeout is not None):
+                raise
+            # Only a restore removes classes from the catalog, and the operator must add them again.
+            raise ConflictError(error.code, error.message) from None
+        self._has_known_classes = spec.class_names is not None
         return spec, self.state.read_trained_counts()

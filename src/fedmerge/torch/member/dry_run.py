@@ -6,6 +6,7 @@ from fedmerge.formats.settings import ImportanceKind
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.member.ranks import RankGroup
+from fedmerge.torch.member.spec_dtypes import use_spec_dtypes
 from fedmerge.torch.member.training_data import DataSource
 from fedmerge.torch.model.sharding import unshard_model
 from fedmerge.torch.model.state import isolate_model
@@ -53,8 +54,9 @@ class DryRun:
         """Repeat ``check_model`` if a library has changed the model since."""
         is_changed = self._checked_structure != _describe_structure(self._model)
         if self._ranks.run_on_first_rank(lambda: is_changed):
-            with unshard_model(self._model):
+            with unshard_model(self._model), use_spec_dtypes(self._model, self._spec):
                 self.check_model()
+            self._checked_structure = _describe_structure(self._model)
 
     def _validate_update(self) -> None:
         source, spec, mapping = self._source, self._spec, None

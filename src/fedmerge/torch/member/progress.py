@@ -3,12 +3,16 @@
 import logging
 from collections import Counter
 from functools import partial
+from typing import TYPE_CHECKING
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.torch.member.checkpoints import RoundProgress, WeightExcerpt
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
 from fedmerge.torch.member.training_data import TrainingData
+
+if TYPE_CHECKING:
+    from fedmerge.torch.member.round_state import RoundSettings
 
 logger = logging.getLogger("fedmerge")
 
@@ -24,10 +28,7 @@ def _name_base(start: StartingPoint) -> str:
 
 
 class ProgressTracker:
-    """The progress of one round. At construction, the model must have the round's starting weights.
-
-    ``is_continued`` tells that an earlier process began the round, so that a checkpoint may be loaded.
-    """
+    """The progress of one round. At construction, the model must have the round's starting weights."""
 
     def __init__(
         self,
@@ -35,12 +36,15 @@ class ProgressTracker:
         data: TrainingData,
         ranks: RankGroup,
         start: StartingPoint,
-        is_continued: bool,
+        settings: "RoundSettings",
     ) -> None:
-        self._trainer, self._data, self._ranks, self._is_continued = trainer, data, ranks, is_continued
+        self._trainer, self._data, self._ranks, self._settings = trainer, data, ranks, settings
         self._starting_weights = WeightExcerpt(trainer.model)
         self.base_name = _name_base(start)
         self.is_lost = False
+
+    def get_empty_progress(self) -> RoundProgress:
+        return RoundProgress(base=self.base_name, training_id=self._settings.training_id)
 
     def get_progress(self) -> RoundProgress:
         """Return the progress for a checkpoint."""
@@ -49,6 +53,7 @@ class ProgressTracker:
         estimated_counts, trained_counts = self._data.name_counts()
         return RoundProgress(
             base=self.base_name,
+            training_id=self._settings.training_id,
             rate_sums={} if schedule is None else schedule.rate_sums,
             step_counts={} if schedule is None else schedule.step_counts,
             estimated_counts=estimated_counts,
@@ -84,8 +89,14 @@ class ProgressTracker:
                     f"The loaded checkpoint was trained from {progress.base}, but this round starts from "
                     f"{self.base_name}. Load only a checkpoint of the version that start_round returned.",
                 )
+        elif is_trained and progress.training_id in self._settings.rejected_training_ids:
+            raise InvalidInputError(
+                "invalid_checkpoint",
+                f"The loaded checkpoint belongs to the training {str(progress.training_id)[:12]}, whose "
+                "update was rejected. Delete it, or name checkpoints after member.training_id.",
+            )
         elif progress.has_steps and is_identical:
-            if self._is_continued:
+            if self._settings.is_continued:
                 raise InvalidInputError(
                     "invalid_checkpoint",
                     "The optimizer's checkpoint is loaded, but the model has the round's starting weights. "
@@ -99,7 +110,7 @@ class ProgressTracker:
                 "checkpoint was saved, but have the round's starting values. Load the model's checkpoint "
                 "without missing keys, or repeat the round without a checkpoint.",
             )
-        elif is_trained and not progress.has_steps and self._is_continued:
+        elif is_trained and not progress.has_steps and self._settings.is_continued:
             logger.warning(
                 "The model's checkpoint was loaded without the state of an attached optimizer, which holds "
                 "the round's progress. This round and the next get no drift correction."

@@ -3,23 +3,13 @@
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 
-import numpy as np
 from torch import Tensor, nn
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.member.rebasing import list_rebased_tensors, rebase_array
 from fedmerge.torch.model.modes import use_training_mode
 from fedmerge.torch.model.state import convert_to_numpy, convert_to_tensor, get_state_tensors
-
-
-def _rebase_array(trained: Array, old_base: Array, base: Array, step: float, is_variance: bool) -> Array:
-    """Return θ + s (w - θ'). A variance stays positive: it is multiplied by 1 + s (w - θ') / max(w, θ')."""
-    dtype = np.promote_types(trained.dtype, np.float32)
-    trained, old_base, base = (array.astype(dtype, copy=False) for array in (trained, old_base, base))
-    change = trained - old_base
-    if is_variance:
-        change = change / np.maximum(np.maximum(old_base, trained), np.finfo(dtype).tiny) * base
-    return np.asarray(base + step * change)
 
 
 def _copy_array(array: Array, target: Tensor) -> None:
@@ -30,20 +20,12 @@ def _copy_array(array: Array, target: Tensor) -> None:
 def rebase_model(
     root: nn.Module, spec: ModelSpec, old_base: Mapping[str, Array], base: Mapping[str, Array], age: int
 ) -> Iterator[dict[str, Array]]:
-    """Move the tensors of ``root`` from ``old_base`` to ``base`` until the exit. Yield their own values.
-
-    As in the merge, the change is divided by 1 + ``age``: the newer versions have learned a part of it.
-    """
+    """Move the tensors of ``root`` from ``old_base`` to ``base`` until the exit. Yield their own values."""
     with use_training_mode(root), ExitStack() as stack:
         tensors, trained = get_state_tensors(root), {}
-        for item in spec.tensors:
-            if not (item.has_importance or item.role in ("running_mean", "running_var")):
-                continue
+        for item in list_rebased_tensors(spec):
             name, tensor = item.name, tensors[item.name].detach()
             trained[name] = convert_to_numpy(tensor)
             stack.callback(_copy_array, trained[name], tensor)
-            rebased = _rebase_array(
-                trained[name], old_base[name], base[name], 1 / (1 + age), item.role == "running_var"
-            )
-            _copy_array(rebased, tensor)
+            _copy_array(rebase_array(item, trained[name], old_base[name], base[name], age), tensor)
         yield trained

@@ -20,7 +20,7 @@ class RoundSettings:
     """``is_continued`` tells that an earlier process began the round, so that a checkpoint may be loaded.
 
     Rank 0 consults ``base_monitor`` after each step, and every rank raises its error. ``on_input_mismatch``
-    is called before the loop's inputs are refused.
+    is called before the loop's inputs are refused. A checkpoint of one of ``rejected_training_ids`` is too.
     """
 
     importance: ImportanceKind
@@ -28,6 +28,9 @@ class RoundSettings:
     is_continued: bool = False
     base_monitor: BaseMonitor | None = None
     on_input_mismatch: Callable[[], None] | None = None
+    training_id: str | None = None
+    rejected_training_ids: tuple[str, ...] = ()
+    checks_input_scale: bool = True
 
 
 @dataclass(frozen=True)
@@ -41,8 +44,14 @@ class CurrentRound:
     spec: ModelSpec
     mapping: ClassMapping | None
     base_name: str
+    training_id: str | None
     is_continued: bool
     count_labels: Callable[[], Array]
+
+    @property
+    def training_name(self) -> str:
+        """Marks the checkpoints of this training. A round that an earlier release began has no id."""
+        return f"{self.base_name}, training {self.training_id}" if self.training_id else self.base_name
 
 
 @dataclass

@@ -34,6 +34,7 @@ from fedmerge.torch.member.margin_warmup import measure_untrained_margin
 from fedmerge.torch.member.optimizer_hooks import CorrectionSchedule, StepHooks
 from fedmerge.torch.member.rebasing import rebase_model
 from fedmerge.torch.member.running_statistics import recompute_statistics, repair_statistics
+from fedmerge.torch.member.spec_dtypes import use_spec_dtypes
 from fedmerge.torch.model.inference import expand_logits, extract_logits
 from fedmerge.torch.model.losses import LossFunction
 from fedmerge.torch.model.modes import use_training_mode
@@ -289,7 +290,17 @@ class RoundTrainer:
             margin=select_margin(current.start.spec, self.recipe.margin) - current.cancelled_margin,
         )
 
-    def finish_round(
+    def finish_round(self, *arguments: Any, **options: Any) -> Update:
+        """Return the update of ``create_update``, end the round, and leave ``state`` pending."""
+        update, state = self.create_update(*arguments, **options)
+        self.end_round(state)
+        return update
+
+    def end_round(self, state: DriftState) -> None:
+        self.state, self._round, self.hooks.schedule = state, None, None
+        remove_label_hook(self.model)
+
+    def create_update(
         self,
         newer: NewerVersion | None = None,
         loader: Iterable[Any] | None = None,
@@ -298,8 +309,8 @@ class RoundTrainer:
         *,
         quantize_changes: bool = True,
         **update_options: Any,
-    ) -> Update:
-        """Return the round's update, and leave ``state`` pending. ``create_update`` gets the options.
+    ) -> tuple[Update, DriftState]:
+        """Return the round's update and its pending state. The function ``create_update`` gets the options.
 
         With ``newer``, the update holds the member's change moved onto that version. The model is unchanged.
         ``loader`` replaces the training loader as the source of the update's samples. ``scales_logits`` tells
@@ -316,7 +327,7 @@ class RoundTrainer:
             "loss_function": self.loss_function,
             **update_options,
         }
-        with unwrap_model(self.model) as root, ExitStack() as stack:
+        with use_spec_dtypes(self.model, start.spec), unwrap_model(self.model) as root, ExitStack() as stack:
             repair_statistics(root, loader, options.get("unpack_batch"), options["loss_function"])
             row_names = current.mapping.row_names if current.mapping else None
             read_arrays = partial(read_model_arrays, tensors=get_state_tensors(root), row_names=row_names)
@@ -360,6 +371,4 @@ class RoundTrainer:
                     pending[name] += self.recipe.correction_decay * fraction * current.corrections[name]
             corrections = name_rows(pending, update.class_names, start.spec.class_tensor_names)
             state = DriftState(corrections, schedule.rate_sums, update.digest, update.base_version)
-        self.state, self._round, self.hooks.schedule = state, None, None
-        remove_label_hook(self.model)
-        return update
+        return update, state

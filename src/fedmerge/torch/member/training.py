@@ -41,6 +41,8 @@ from fedmerge.torch.model.state import adopt_tensor_names, unwrap_model
 
 logger = logging.getLogger("fedmerge")
 
+UpdateFactory = Callable[..., tuple[Update, DriftState]]
+
 
 class LocalTraining:
     """The part of a member that needs no cluster. Every rank makes the same calls.
@@ -102,6 +104,7 @@ class LocalTraining:
             current.start.spec,
             self.trainer.map_classes(current.start.spec),
             current.progress.base_name,
+            current.settings.training_id,
             current.settings.is_continued,
             self._count_labels,
         )
@@ -140,14 +143,14 @@ class LocalTraining:
 
     def start_round(self, start: StartingPoint, settings: RoundSettings) -> None:
         """Load the starting point after ``inspect_data``, and refuse whatever would prevent an update."""
-        if isinstance(start.version, Version):
+        if isinstance(start.version, Version) and settings.checks_input_scale:
             expected_scale = start.version.manifest.input_scale
             self._ranks.run_on_first_rank(partial(self._data.input_scale.check_scale, expected_scale))
         self.trainer.start_round(start, settings.importance)
         current = ActiveRound(
             start,
             settings,
-            ProgressTracker(self.trainer, self._data, self._ranks, start, settings.is_continued),
+            ProgressTracker(self.trainer, self._data, self._ranks, start, settings),
             DryRun(self._model, self.source, self._ranks, start.spec, settings.importance),
             register_step_call(self._ranks, self._check_first_step),
             register_step_call(self._ranks, self._share_step),
@@ -303,10 +306,11 @@ class LocalTraining:
         current.progress.check_checkpoint(self._checkpoint)
         self._checkpoint = None
 
-    def prepare_update(self, update_options: dict[str, Any]) -> Callable[..., Update] | None:
+    def prepare_update(self, update_options: dict[str, Any]) -> UpdateFactory | None:
         """Collect the samples, and return the function with which rank 0 creates the update.
 
-        It takes the ``NewerVersion``, if any, and default options. Outside a round, the result is None.
+        It takes the ``NewerVersion``, if any, and default options, and can be repeated until
+        ``complete_round``. Outside a round, the result is None.
         """
         if (current := self._round) is None:
             return None
@@ -326,21 +330,17 @@ class LocalTraining:
         # The counts include other ranks and the steps before a checkpoint.
         scales_logits = self.source.has_labels and bool(self.get_trained_counts())
 
-        def finish_round(newer: NewerVersion | None, **default_options: Any) -> Update:
+        def create_update(newer: NewerVersion | None, **default_options: Any) -> tuple[Update, DriftState]:
             all_options = default_options | options | update_options
-            schedule = self.trainer.hooks.schedule
-            update = self.trainer.finish_round(newer, loader, scales_logits, **all_options)
-            self.trainer.hooks.schedule = schedule  # Checkpoints need it until complete_round.
-            if current.progress.is_lost:
-                self.trainer.state = DriftState()
-            return update
+            update, state = self.trainer.create_update(newer, loader, scales_logits, **all_options)
+            return update, DriftState() if current.progress.is_lost else state
 
-        return finish_round
+        return create_update
 
     def complete_round(self) -> None:
         """Discard the round's samples, once its update exists."""
         if self._round is not None:
             shutil.rmtree(self._round.settings.sample_directory, ignore_errors=True)
-            self._finished_progress = RoundProgress(base=self._round.progress.base_name)
-            self.trainer.hooks.schedule = None
+            self._finished_progress = self._round.progress.get_empty_progress()
+            self.trainer.end_round(DriftState())
             self.end_round()

@@ -59,6 +59,9 @@ class SimulatedClient(Client):
     def get_training_config(self, **_: Any) -> TrainingConfig:
         return TrainingConfig()
 
+    def get_next_training_config(self) -> TrainingConfig:
+        return TrainingConfig()
+
     def get_status(self) -> RoundStatus:
         latest_number = max(self._simulation.versions, default=None)
         return RoundStatus.model_construct(
