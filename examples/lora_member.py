@@ -149,7 +149,7 @@ def train_round(arguments):
     optimizer = torch.optim.AdamW(parameter for parameter in model.parameters() if parameter.requires_grad)
     member.attach_optimizer(optimizer)
 
-    checkpoint_path = arguments.checkpoints / f"version-{version.number}.pt"
+    checkpoint_path = arguments.checkpoints / f"{member.training_id}.pt"
     first_step = load_checkpoint(checkpoint_path, model, optimizer) if checkpoint_path.exists() else 0
     stream.seed, stream.skip_count = version.number, first_step * arguments.batch_size
     print_once(f"Training from version {version.number}, step {first_step}.")

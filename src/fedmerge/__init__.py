@@ -20,7 +20,7 @@ from fedmerge.errors import (
 )
 
 if TYPE_CHECKING:
-    from fedmerge.client import Client, OperatorClient, Receipt, Version, verify_evidence
+    from fedmerge.client import Client, OperatorClient, Receipt, Training, Version, verify_evidence
     from fedmerge.formats.model_file import read_model
     from fedmerge.formats.spec import ModelSpec, create_mlp_spec
     from fedmerge.formats.update import Update
@@ -40,6 +40,7 @@ __all__ = [
     "OperatorClient",
     "PermissionDeniedError",
     "Receipt",
+    "Training",
     "UnavailableError",
     "Update",
     "UploadRejectedError",
@@ -56,6 +57,7 @@ _MODULES = {
     "ModelSpec": "fedmerge.formats.spec",
     "OperatorClient": "fedmerge.client",
     "Receipt": "fedmerge.client",
+    "Training": "fedmerge.client",
     "Update": "fedmerge.formats.update",
     "Version": "fedmerge.client",
     "create_mlp_spec": "fedmerge.formats.spec",

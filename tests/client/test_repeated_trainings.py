@@ -3,8 +3,8 @@
 import pytest
 
 import fedmerge
+from fedmerge import Training
 from fedmerge.client.repeated_changes import RepeatedChanges
-from fedmerge.protocol.messages import Training
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 TRAINING = Training(id="a" * 64, start_version=0)

@@ -7,6 +7,6 @@ from fedmerge.client.evidence import verify_evidence
 from fedmerge.client.member import Client
 from fedmerge.client.operator import OperatorClient
 from fedmerge.client.versions import Version
-from fedmerge.protocol.messages import Receipt
+from fedmerge.protocol.messages import Receipt, Training
 
-__all__ = ["Client", "OperatorClient", "Receipt", "Version", "verify_evidence"]
+__all__ = ["Client", "OperatorClient", "Receipt", "Training", "Version", "verify_evidence"]
