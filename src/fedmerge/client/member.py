@@ -12,10 +12,12 @@ from typing import TYPE_CHECKING
 from fedmerge.client.base import BaseClient
 from fedmerge.client.reviews import Measurement, normalize_measurement
 from fedmerge.client.transfer import (
+    SLICE_BYTES,
     ProgressCallback,
+    needs_small_parts,
     treat_downloads_as_optional,
 )
-from fedmerge.client.transport import logger, wait_for_result
+from fedmerge.client.transport import add_request_headers, logger, wait_for_result
 from fedmerge.client.versions import Version
 from fedmerge.errors import (
     ConflictError,
@@ -27,17 +29,21 @@ from fedmerge.errors import (
     UploadRejectedError,
 )
 from fedmerge.formats.manifest import Manifest
-from fedmerge.formats.statements import SignedStatement
 from fedmerge.protocol.messages import (
+    BLINDED_HEADER,
     MAX_SMALL_UPDATE_BYTES,
+    ORIGIN_HEADER,
+    REPEATED_MERGE_CODE,
     Evaluation,
     Receipt,
     RoundStatus,
     Training,
+    UploadOrigin,
     UploadStatus,
 )
 
 if TYPE_CHECKING:
+    from fedmerge.client.repeated_changes import UploadSketch
     from fedmerge.formats.update import Update
 
 _STATUS_POLL_SECONDS = 5.0
@@ -70,7 +76,7 @@ class Client(BaseClient):
         With ``training``, the cluster refuses the update if it has rejected that training, or has accepted
         another update of the member since the training started.
         """
-        from fedmerge.client.upload_attempts import UploadAttempts
+        from fedmerge.client.repeated_changes import RepeatedChanges, UploadSketch
         from fedmerge.formats.tensor_file import CREATE_UPDATE_HINT
         from fedmerge.formats.update import Update
 
@@ -81,12 +87,69 @@ class Client(BaseClient):
                 "not_an_update",
                 f"update is a {type(update).__name__}; expected an Update or its path. {CREATE_UPDATE_HINT}",
             )
-        attempts = UploadAttempts(self, update, training, on_progress, self._max_single_request_bytes)
-        refused_round_number = None
+        changes, sketch = RepeatedChanges(self), UploadSketch(self, update)
+        form, headers = changes.restore_blinding(update), dict[str, str]()
+        while True:
+            source_digest = None if form.digest == update.digest else update.digest
+            if (origin := UploadOrigin(source_digest=source_digest, training=training)).identifiers:
+                headers[ORIGIN_HEADER] = origin.model_dump_json(exclude_none=True)
+            try:
+                return self._send_update(form, wait, on_progress, headers, sketch)
+            except ConflictError as error:
+                if error.code != REPEATED_MERGE_CODE:
+                    raise
+            versions = self._list_chain(latest, 0) if (latest := self.get_latest_version()) else []
+            form = changes.blind_update(update, [version.manifest for version in reversed(versions)])
+            headers = {BLINDED_HEADER: "true"}
+
+    def get_uploaded_digest(self, update_digest: str) -> str:
+        """Return the digest that receipts and manifests give an update, to which ``upload`` can add noise."""
+        from fedmerge.client.repeated_changes import RepeatedChanges
+
+        blinding = RepeatedChanges(self).read_blinding(update_digest)
+        return blinding.digest if blinding else update_digest
+
+    def _send_update(
+        self,
+        update: "Update",
+        wait: bool,
+        on_progress: ProgressCallback | None,
+        headers: dict[str, str],
+        sketch: "UploadSketch | None" = None,
+    ) -> Receipt:
+        """``update`` may have noise, and ``sketch`` is that of the original."""
+        from fedmerge.client.repeated_changes import UploadSketch
+        from fedmerge.client.upload import upload_small_update, upload_update
+
+        sketch = sketch or UploadSketch(self, update)
+        byte_count = sum(array.nbytes for array in update.arrays.values())
+        needs_streams = byte_count > SLICE_BYTES and needs_small_parts(self.transport)
+        is_small = byte_count < self._max_single_request_bytes and not needs_streams
+        refused_round_number = signed = None
         while True:
             try:
-                receipt, signed = attempts.send_update(self._list_manifests)
+                if is_small:
+                    with sketch.delete_after_refusal():
+                        receipt, signed = upload_small_update(
+                            self.transport, self.federation, update, on_progress, headers, sketch.save_file
+                        )
+                else:
+                    with add_request_headers(headers):
+                        receipt = upload_update(
+                            self.transport,
+                            self.federation,
+                            self.get_spec,
+                            update,
+                            on_progress,
+                            sketch.save_file,
+                        )
+                    sketch.save_file()  # Another machine may have sent it.
                 break
+            except InvalidInputError as error:
+                if not is_small or error.code != "digest_mismatch":
+                    raise
+                is_small = False  # The error of a chunk names the tensor.
+                continue
             except (ConflictError, UploadRejectedError) as error:
                 if error.code not in ("round_not_open", "round_closed"):
                     raise
@@ -96,33 +159,8 @@ class Client(BaseClient):
                 if refused_round_number is None:
                     logger.warning("%s The upload waits for the next round.", error)
             refused_round_number = self._wait_for_upload_round(refused_round_number)
-        self._record_receipt(update, receipt, signed)
-        return receipt
-
-    def _wait_for_upload_round(self, refused_number: int | None) -> int:
-        """Return an open round's number. A new member is refused until the round after ``refused_number``."""
-
-        def poll_round(deadline: float) -> int | None:
-            if (number := self.wait_for_open_round().round) == refused_number:
-                time.sleep(max(min(_STATUS_POLL_SECONDS, deadline - time.monotonic()), 0))
-                if time.monotonic() >= deadline:
-                    return None
-            return number
-
-        return wait_for_result(poll_round, None, "the next round")
-
-    def _list_manifests(self) -> list[Manifest]:
-        versions = self._list_chain(latest, 0) if (latest := self.get_latest_version()) else []
-        return [version.manifest for version in reversed(versions)]
-
-    def get_uploaded_digest(self, update_digest: str) -> str:
-        """Return the digest that receipts and manifests give an update, to which ``upload`` can add noise."""
-        from fedmerge.client.repeated_changes import RepeatedChanges
-
-        blinding = RepeatedChanges(self).read_blinding(update_digest)
-        return blinding.digest if blinding else update_digest
-
-    def _record_receipt(self, update: "Update", receipt: Receipt, signed: SignedStatement | None) -> None:
+            # The next round can repeat another merge, so the cluster must ask for a new comparison.
+            headers = {name: value for name, value in headers.items() if name != BLINDED_HEADER}
         try:
             self._evidence.keep_receipt(receipt, self.credentials.member, signed)
         except FedmergeError as error:
@@ -137,6 +175,19 @@ class Client(BaseClient):
                 "later version, create updates with base_version.",
                 receipt.round,
             )
+        return receipt
+
+    def _wait_for_upload_round(self, refused_number: int | None) -> int:
+        """Return an open round's number. A new member is refused until the round after ``refused_number``."""
+
+        def poll_round(deadline: float) -> int | None:
+            if (number := self.wait_for_open_round().round) == refused_number:
+                time.sleep(max(min(_STATUS_POLL_SECONDS, deadline - time.monotonic()), 0))
+                if time.monotonic() >= deadline:
+                    return None
+            return number
+
+        return wait_for_result(poll_round, None, "the next round")
 
     def wait_for_version(self, receipt: Receipt, timeout: float | None = None) -> Version:
         """Block until the round of ``receipt`` is published, and return the version that includes the update.

@@ -6,7 +6,8 @@ noise that an update was sent with, so that a repeated call sends the same bytes
 
 import json
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -24,7 +25,7 @@ from fedmerge.client.blinding import (
 from fedmerge.client.files import translate_state_errors
 from fedmerge.client.transfer import treat_downloads_as_optional
 from fedmerge.client.transport import logger
-from fedmerge.errors import FedmergeError
+from fedmerge.errors import ConflictError, FedmergeError, InvalidInputError, UploadRejectedError
 from fedmerge.formats.catalog import RowNames, find_rows
 from fedmerge.formats.changes import decode_tensor, pad_rows
 from fedmerge.formats.dtypes import Array
@@ -34,7 +35,7 @@ from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.schema import Digest, StoredRecord
 from fedmerge.formats.tensor_file import TensorFile, serialize_tensors
 from fedmerge.formats.update import Update, decode_row_names
-from fedmerge.formats.update_schema import CLASS_NAMES_KEY
+from fedmerge.formats.update_schema import CLASS_NAMES_KEY, validate_descriptor
 
 if TYPE_CHECKING:
     from fedmerge.client.base import BaseClient
@@ -75,7 +76,7 @@ def _sketch_tensor(
     return sketch_tensors(ModelArrays({name: array}, class_names if is_named else None, class_tensor_names))
 
 
-def create_sketch(update: Update, class_tensor_names: tuple[str, ...]) -> bytes:
+def _create_sketch(update: Update, class_tensor_names: tuple[str, ...]) -> bytes:
     """The sketch is linear, so the base's is subtracted only once a merge is repeated."""
     class_names = update.class_names
     with np.errstate(all="ignore"):  # An exploded update can overflow.
@@ -90,29 +91,55 @@ def create_sketch(update: Update, class_tensor_names: tuple[str, ...]) -> bytes:
     return b"".join(serialize_tensors(arrays, metadata))
 
 
+class UploadSketch:
+    """An update's sketch. It is saved before the request that commits, so every accepted update has one."""
+
+    def __init__(self, client: "BaseClient", update: Update) -> None:
+        self._path = client.get_state_path("uploads") / f"{update.digest}.sketch"
+        self._content: bytes | None = None
+        self._is_new = False
+        class_tensor_names: tuple[str, ...] = ()
+        if CLASS_NAMES_KEY in update.arrays or update.quantized_names:
+            spec = client.get_spec()
+            try:
+                update.validate_class_names(spec)
+                validate_descriptor(spec, update.importance, update.describe())
+            except InvalidInputError:
+                return  # The cluster refuses the update, and records the reason.
+            class_tensor_names = spec.class_tensor_names if CLASS_NAMES_KEY in update.arrays else ()
+        self._content = _create_sketch(update, class_tensor_names)
+
+    @translate_state_errors()
+    def save_file(self) -> None:
+        path, is_new = self._path, not self._path.exists()
+        if self._content is None or (not is_new and path.read_bytes() == self._content):
+            return
+        self._is_new |= is_new
+        create_directory(path.parent)
+        with replace_file(path, 0o600) as file:
+            file.write(self._content)
+        for outdated in sorted(path.parent.glob("*.sketch"), key=os.path.getmtime)[:-_MAX_SKETCH_COUNT]:
+            outdated.unlink(missing_ok=True)
+
+    @contextmanager
+    def delete_after_refusal(self) -> Iterator[None]:
+        """After a restore, a sketch of a refused update would count as that of a lost input."""
+        self._is_new = False
+        try:
+            yield
+        except (ConflictError, InvalidInputError, UploadRejectedError):
+            if self._is_new:
+                with translate_state_errors():
+                    self._path.unlink(missing_ok=True)
+            raise
+
+
 class RepeatedChanges:
     def __init__(self, client: "BaseClient") -> None:
         self._client = client
 
     def _get_path(self, digest: str, suffix: str) -> Path:
         return self._client.get_state_path("uploads") / (digest + suffix)
-
-    @translate_state_errors()
-    def delete_sketch(self, digest: str) -> None:
-        self._get_path(digest, ".sketch").unlink(missing_ok=True)
-
-    @translate_state_errors()
-    def save_sketch(self, digest: str, content: bytes) -> bool:
-        """Return whether the update had no sketch."""
-        is_new = not (path := self._get_path(digest, ".sketch")).exists()
-        if not is_new and path.read_bytes() == content:
-            return False
-        create_directory(path.parent)
-        with replace_file(path, 0o600) as file:
-            file.write(content)
-        for outdated in sorted(path.parent.glob("*.sketch"), key=os.path.getmtime)[:-_MAX_SKETCH_COUNT]:
-            outdated.unlink(missing_ok=True)
-        return is_new
 
     @translate_state_errors()
     def read_blinding(self, digest: str) -> Blinding | None:

@@ -75,6 +75,7 @@ def _send_file(
     on_progress: ProgressCallback | None,
     query: Mapping[str, str] | None = None,
     added_headers: Mapping[str, str] | None = None,
+    before_send: Callable[[], object] = lambda: None,
 ) -> tuple[bytes, Mapping[str, str]]:
     """Send the concatenated ``parts`` in one request, and return the response's body and headers."""
     byte_count = sum(map(len, parts))
@@ -94,6 +95,7 @@ def _send_file(
             responses.append((response.read(), response.headers))
 
     def send_attempts(id_headers: Mapping[str, str]) -> None:
+        before_send()
         timer.is_cancelled = False  # The refusal of an earlier request id has cancelled it.
         transfer_parts(
             [partial(send_body, id_headers)], timer, on_progress, 0, byte_count, max_stream_count=1
@@ -109,8 +111,9 @@ def upload_small_update(
     update: Update,
     on_progress: ProgressCallback | None,
     added_headers: Mapping[str, str],
+    before_send: Callable[[], object],
 ) -> tuple[Receipt, SignedStatement]:
-    """Use one request and one connection."""
+    """Use one request and one connection. ``before_send`` is called once a node has answered."""
     body = memoryview(b"".join(serialize_tensors(update.arrays, build_update_metadata(update))))
     content, headers = _send_file(
         transport,
@@ -120,6 +123,7 @@ def upload_small_update(
         on_progress,
         {"digest": update.digest},
         added_headers,
+        before_send,
     )
     _warn_if_published(headers.get(INCLUDING_VERSION_HEADER))
     signed = parse_response(headers.get(SIGNED_RECEIPT_HEADER, "").encode(), SignedStatement)

@@ -166,8 +166,10 @@ class MemberState:
         if cached is not None and cached.digest == self.read_record().update_digest:
             return cached
         self._commit_staged_files()
-        update = self._read_file(self._update_path, Update.load)
-        return update if update and update.digest == self.read_record().update_digest else None
+        digest = self.read_record().update_digest
+        staged_path = self._get_staging_directory(digest) / self._update_path.name  # For another process.
+        update = self._read_file(staged_path, Update.load) or self._read_file(self._update_path, Update.load)
+        return update if update and update.digest == digest else None
 
     def read_drift(self) -> DriftState:
         self._commit_staged_files()
