@@ -22,7 +22,9 @@ Promise 7 holds, because the keys are per member, and no manifest or status show
 ignores the header, preserves the upload's new field, and follows a receipt key to its upload. It only does not enforce the rule, so
 the SDK keeps its own check before it repeats a refused upload.
 
-An upload without a training still replaces a rejected one with the same bytes. That is how a member undoes an operator's mistake.
+An upload without a training, or of a new one, still replaces a rejected one with the same bytes. That is how a member undoes an
+operator's mistake. Refusing those bytes in any training was tried, and failed: a seeded `Trainer` repeats them exactly, so it could
+never upload again after a cancellation.
 
 ## Save first
 

@@ -54,11 +54,11 @@ def test_rejected_training_is_refused_in_any_form_and_only_for_its_member(federa
     else:
         federation.operator.cancel_round(round_number=1)
     rejections = federation.operator.get_status().rejected_uploads
-    assert_upload_refused(code, client, update, Training(id="b" * 64, start_version=0))
+    assert_upload_refused(code, client, update, TRAINING)
     assert_upload_refused(code, client, federation.create_update(1), TRAINING)
     assert federation.operator.get_status().rejected_uploads == rejections
     federation.clients["member-01"].upload(federation.create_update(1), training=TRAINING)
-    client.upload(federation.create_update(2), training=Training(id="c" * 64, start_version=0))
+    client.upload(update, training=Training(id="b" * 64, start_version=0))
 
 
 def test_sketch_exists_before_the_receipt_arrives(federation, monkeypatch):
@@ -79,10 +79,10 @@ def test_sketch_exists_before_the_receipt_arrives(federation, monkeypatch):
 
 def test_blinded_upload_that_misses_its_round_is_compared_again(federation, monkeypatch):
     def blind_and_miss_round(changes, update, chain):
-        comparisons.append(chain)
+        comparisons.append(blind_update(changes, update, chain))
         if len(comparisons) == 1:  # The round is sealed before the blinded update starts.
-            patch.setattr(client.transport, "call_with_request_id", refuse_once)
-        return blind_update(changes, update, chain)
+            patch.setattr(client.transport, "_fetch_id_headers", refuse_once)
+        return comparisons[-1]
 
     def refuse_once(*_):
         patch.undo()

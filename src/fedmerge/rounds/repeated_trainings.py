@@ -26,15 +26,14 @@ async def find_counted_upload(
 
     Raise if another update of its training counts, or if that training was rejected.
     """
-    earlier_uploads = []
-    for identifier in (digest, *origin.identifiers):
-        if status := await _find_accepted_upload(reader, federation, member, identifier):
-            if status.receipt is not None and identifier in (digest, origin.source_digest):
-                return status
-            earlier_uploads.append(status)
+    for identifier in filter(None, (digest, origin.source_digest)):
+        status = await _find_accepted_upload(reader, federation, member, identifier)
+        if status is not None and status.receipt is not None:
+            return status
     if origin.training is None:
         return None
-    for status in earlier_uploads:
+    # A seeded program can repeat a rejected update's bytes in a new training, so only the id refuses.
+    if status := await _find_accepted_upload(reader, federation, member, origin.training.id):
         if status.reason is None:
             raise _create_duplicate_error(status.round)
         if not await _is_lost(reader, federation, status):

@@ -21,6 +21,7 @@ def use_spec_dtypes(model: nn.Module, spec: ModelSpec) -> Iterator[None]:
             tensor, dtype = tensors.get(item.name), getattr(torch, NUMPY_DTYPES[item.dtype].name)
             is_float = tensor is not None and tensor.is_floating_point() and dtype.is_floating_point
             if tensor is not None and is_float and tensor.element_size() > dtype.itemsize:
+                stack.callback(setattr, tensor, "grad", tensor.grad)
                 stack.callback(setattr, tensor, "data", tensor.data)
-                tensor.data = tensor.data.to(dtype)
+                tensor.grad, tensor.data = None, tensor.data.to(dtype)
         yield
