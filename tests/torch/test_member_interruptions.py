@@ -3,7 +3,6 @@
 import pytest
 
 import fedmerge
-from fedmerge.client.evidence import EvidenceStore
 from fedmerge.member.lifecycle import TrainingLifecycle
 from fedmerge.member.state import MemberState
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
@@ -15,7 +14,7 @@ from tests.torch.test_member_lifecycle import crash_in
 CRASH_POINTS = {
     "before_save": (MemberState, "save_update", False),
     "before_upload": (TrainingLifecycle, "fetch_newer_base", False),
-    "before_receipt": (EvidenceStore, "keep_receipt", True),
+    "before_receipt": (MemberState, "record_receipt", True),
 }
 ACTIONS = {
     "cancel": lambda operator: operator.cancel_round(round_number=2),
