@@ -6,7 +6,7 @@
 
 **Cause.** Each of them had its own list of a version's objects.
 
-**Fix.** They ask `find_required_objects` ([design](../design/required-objects.md)). The repair also replaces a copy that an earlier release deleted.
+**Fix.** They ask `find_required_objects` ([design](../design/required-objects.md)). The repair now restores the version's own object first, so it needs a copy only for a lost shared chunk. It also replaces a copy that an earlier release deleted.
 
 **Cost.** While a chunk is unavailable, a health check reads each federation's versions.
 

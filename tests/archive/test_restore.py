@@ -174,15 +174,18 @@ def test_large_spec_is_archived_before_the_metadata_that_names_it(directory_url,
     wait_until_archived(cluster)
     (directory / "objects").rename(tmp_path / "objects")
     (directory / "objects").touch()  # Each copy of a chunk fails, but no write of a segment.
-    federation.operator.add_classes(["new"])
+    federation.operator.add_classes(["new"])  # It stores no object.
+    wait_until_archived(cluster)
+    start_federation(cluster, tmp_path, spec=federation.spec)
     wait_for_archive_error(cluster)
     destroy_all_disks(cluster)
     (directory / "objects").unlink()
     (tmp_path / "objects").rename(directory / "objects")
 
-    restore_backup(cluster, "--from-archive", directory_url)
+    report = restore_backup(cluster, "--from-archive", directory_url)
+    assert [item["federation"] for item in report["federations"]] == [federation.name]
     with OperatorClient(cluster.operator_config_path, state_directory=tmp_path / "new-state") as operator:
-        assert list(operator.get_spec().class_names) == names
+        assert list(operator.get_spec().class_names) == [*names, "new"]
 
 
 def test_second_restore_skips_the_numbers_of_one_whose_clock_was_ahead(

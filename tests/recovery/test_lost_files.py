@@ -159,9 +159,9 @@ def test_restore_onto_older_disks_keeps_catalogs_and_takes_back_lost_models(star
     assert_specs_are_served(cluster, large, specs)
 
 
-def test_copy_restores_a_model_whose_record_an_earlier_release_deleted(start_cluster, tmp_path):
+def test_copy_restores_a_model_without_a_record_and_the_tensors_that_others_share(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
-    federation = start_federation(cluster, tmp_path, spec=FINE_TUNING.spec)
+    federation = start_federation(cluster, tmp_path, spec=FINE_TUNING.spec, max_rounds_per_week=100)
     versions = [run_fine_tuning_round(federation) for _ in range(3)]
     paths = [shutil.copy(federation.operator.download_model(v), tmp_path / f"{v.number}") for v in versions]
     object_ids = [read_object_ids(cluster, federation, version.number)["model"] for version in versions]
@@ -177,3 +177,11 @@ def test_copy_restores_a_model_whose_record_an_earlier_release_deleted(start_clu
         run_operator_command(cluster, "cluster", "repair", "--from-file", paths[index])
         assert list_unavailable_models(federation.operator) == expected
     assert download_digests(federation, versions, tmp_path / "state") == [v.model_digest for v in versions]
+
+    fourth = run_fine_tuning_round(federation)
+    fourth_path = shutil.copy(federation.operator.download_model(fourth), tmp_path / "4")
+    fifth = run_fine_tuning_round(federation)
+    delete_replicas(cluster, read_object_ids(cluster, federation, 4)["model"])
+    run_operator_command(cluster, "cluster", "repair", "--from-file", fourth_path)
+    run_operator_command(cluster, "cluster", "nodes", "--wait")  # Version 5 shares the restored chunk.
+    assert download_digests(federation, [fifth], tmp_path / "state") == [fifth.model_digest]

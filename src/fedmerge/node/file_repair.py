@@ -11,7 +11,7 @@ import numpy as np
 
 from fedmerge.errors import InvalidInputError, NotFoundError
 from fedmerge.formats.digest import compute_file_digest
-from fedmerge.formats.layout import MAX_CHUNK_BYTES, ChunkLayout, plan_chunks
+from fedmerge.formats.layout import ChunkLayout, plan_chunks
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.tensor_file import get_array_bytes, read_tensor_file
 from fedmerge.formats.update import Update
@@ -71,7 +71,7 @@ async def _repair_spec(
             record = await node.repository.read_record(get_spec_record_key(federation.name, base.digest))
             content = memoryview(spec.content)
     if record is not None and record.object_id is not None:
-        count = await _restore_object(node.storage, record.object_id, content)
+        count = await node.storage.reimporter.restore_file(record.object_id, [content])
         yield RepairedObject(federation=federation.public_name, kind="spec", restored_chunk_count=count)
 
 
@@ -96,14 +96,16 @@ async def _repair_versions(
 
 
 async def _restore_file(storage: StorageService, file: VersionFile, content: memoryview) -> int:
-    """Earlier releases deleted the records of lost files in a restore, and repaired copies by retention."""
+    """The file's own object is restored first, because later versions can share its tensors."""
     own_parts = list_own_parts(file.layout, content) if file.layout else [content]
-    count = await storage.reimporter.recreate_object(file.object_id, own_parts)
-    own = await storage.get_object(file.object_id)
-    with suppress(NotFoundError):
-        record = await storage.get_composed_object(file.layout) if file.layout else own
+    await storage.reimporter.recreate_record(file.object_id, own_parts)
+    count = await storage.reimporter.restore_file(file.object_id, own_parts)
+    if file.layout is None:
+        return count
+    with suppress(NotFoundError):  # Earlier releases deleted lost sources, and repaired copies.
+        record = await storage.get_composed_object(file.layout)
         if not record.sources:
-            return count + await _restore_object(storage, record.object_id, content)
+            return count + await storage.reimporter.restore_file(record.object_id, [content])
         missing = {
             source.object_id: set(await storage.reimporter.find_missing_chunks(source))
             for source in record.sources
@@ -114,12 +116,6 @@ async def _restore_file(storage: StorageService, file: VersionFile, content: mem
     replacement = await storage.store_parts([content], retry_key="replacement")
     await storage.reimporter.replace_composed_file(file.object_id, replacement)
     return len(replacement.chunks)
-
-
-async def _restore_object(storage: StorageService, object_id: str, content: memoryview) -> int:
-    return await storage.reimporter.restore_chunks(
-        object_id, lambda index: content[index * MAX_CHUNK_BYTES :][:MAX_CHUNK_BYTES]
-    )
 
 
 async def _repair_uploads(

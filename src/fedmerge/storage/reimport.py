@@ -79,17 +79,20 @@ class Reimporter:
                 return len(indices)
         raise UnavailableError("transaction_conflict", f"The record of object {object_id} keeps changing.")
 
-    async def recreate_object(self, object_id: str, parts: Sequence[memoryview]) -> int:
-        """Record and store the joined ``parts``, unless ``object_id`` has a record or a tombstone."""
-        if await self._store.get(key := OBJECT_PREFIX + object_id):
-            return 0
-        offsets = range(0, sum(map(len, parts)), MAX_CHUNK_BYTES)
-        chunks = tuple(await asyncio.to_thread(describe_file, parts))
-        record = StoredObject(object_id=object_id, chunks=chunks, replicas=((),) * len(chunks), disk_ids={})
-        await self._store.commit([KeyUnchanged(key, 0)], build_object_writes(record))
+    async def restore_file(self, object_id: str, parts: Sequence[memoryview]) -> int:
+        """Like ``restore_chunks``, for an object that is the joined ``parts``, cut at fixed offsets."""
         return await self.restore_chunks(
-            object_id, lambda index: read_range(parts, offsets[index], offsets[index] + MAX_CHUNK_BYTES)
+            object_id, lambda index: read_range(parts, index * MAX_CHUNK_BYTES, (index + 1) * MAX_CHUNK_BYTES)
         )
+
+    async def recreate_record(self, object_id: str, parts: Sequence[memoryview]) -> None:
+        """Record such an object without replicas, if a restore of an earlier release deleted its record."""
+        if await self._store.get(key := OBJECT_PREFIX + object_id) is None:
+            chunks = tuple(await asyncio.to_thread(describe_file, parts))
+            record = StoredObject(
+                object_id=object_id, chunks=chunks, replicas=((),) * len(chunks), disk_ids={}
+            )
+            await self._store.commit([KeyUnchanged(key, 0)], build_object_writes(record))
 
     async def replace_composed_file(self, object_id: str, replacement: StoredObject) -> None:
         """Commit ``replacement`` as the whole file whose own tensors are in the object ``object_id``."""

@@ -140,6 +140,7 @@ async def list_evaluations(call: Call) -> EvaluationList:
 async def roll_back(call: Call) -> VersionInfo:
     request = await call.read_document(Rollback)
     with suppress(NotFoundError, VersionRemovedError):  # The transaction reports these.
+        call.node.get_file_object.cache_clear()  # Another node can just have repaired the model.
         model = await call.node.get_file_object(call.federation.name, request.version, "model")
         await call.node.storage.archive_source.require_readable(model)  # The next round needs its base.
         lost = {s.object_id: {*s.missing_indices} for s in model.sources or [model] if s.is_declared_lost}
