@@ -3,8 +3,9 @@
 import pytest
 
 from fedmerge.protocol.tokens import hash_token
-from tests.api.federation import SPEC, get_error
+from tests.api.federation import SPEC, Federation, create_update, get_error
 from tests.support.commands import assert_command_fails, run_json_command
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 
 @pytest.mark.parametrize("quorum", [1, 2])
@@ -38,3 +39,15 @@ def test_command_names_the_option_and_writes_no_credentials(shared_cluster, tmp_
 def test_small_federation_changes_its_deadline_without_the_option(create_federation):
     federation = create_federation(quorum=2)
     assert federation.operator.change_federation(deadline_seconds=60).quorum == 2
+
+
+def test_update_under_two_members_credentials_counts_once(shared_cluster, tmp_path):
+    federation = Federation(shared_cluster, tmp_path, quorum=3)
+    members = federation.members
+    receipts = {name: members[name].upload(create_update(int(name == "c"))) for name in "abc"}
+    status = wait_until(lambda: (status := federation.operator.get_status()).rejected_uploads and status)
+    ((member, code),) = [(item.member, item.code) for item in status.rejected_uploads]
+    assert (member in "ab", code, status.latest_version) == (True, "duplicate_update", None)
+    members[member].upload(create_update(2))
+    manifest = members["c"].wait_for_version(receipts["c"], DEFAULT_TIMEOUT_SECONDS).manifest
+    assert len({item.digest for item in manifest.inputs}) == 3

@@ -64,3 +64,11 @@ def test_new_member_gets_the_nodes_that_the_admins_file_lacks(shared_cluster, tm
     )
     member_path = OperatorClient(path, federation.name).add_member("d", tmp_path)
     assert sorted(Client(member_path).credentials.endpoints) == sorted(federation.urls)
+
+
+def test_cleared_zones_stay_cleared_after_a_restart(start_cluster):
+    cluster = start_cluster(zones="abc")
+    operator = OperatorClient(cluster.operator_config_path)
+    operator.transport.send_request("change_topology", Topology(zones=dict.fromkeys(cluster.nodes)))
+    cluster.restart("node-1")
+    assert [node.zone for node in operator.get_cluster_status().nodes] == [None] * 3

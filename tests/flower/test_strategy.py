@@ -19,6 +19,8 @@ from examples.flower_app import task
 from fedmerge.client.noise_seed import derive_noise_seed
 from fedmerge.flower import Member, MergeStrategy, records
 from fedmerge.formats.mean_step import MeanStep
+from fedmerge.formats.reference import get_features_key
+from fedmerge.formats.tensor_file import compute_model_digest
 from fedmerge.member.drift import DriftState
 from fedmerge.merge.permutation import permute_tensor
 
@@ -351,3 +353,12 @@ def test_member_does_not_iterate_a_loader_that_accelerate_prepared(monkeypatch):
     grid.run_rounds(1)
     assert sorted(update.sample_count for update in grid.updates.values()) == sorted(sample_counts)
     assert len(grid.strategy.input_reports) == 4
+
+
+def test_members_of_a_large_backbone_measure_the_reference_inputs(monkeypatch):
+    monkeypatch.setattr("fedmerge.formats.reference._MAX_SMALL_BACKBONE_COST", 0)
+    inputs = {"inputs": np.random.default_rng(0).standard_normal((256, task.FEATURE_COUNT), np.float32)}
+    grid = LocalGrid()
+    grid.run_rounds(1, reference_inputs=inputs)
+    key = get_features_key(compute_model_digest(inputs))
+    assert all(key in update.arrays for update in grid.updates.values())

@@ -19,7 +19,7 @@ from fedmerge.flower import records
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
-from fedmerge.formats.tensor_file import compute_model_digest
+from fedmerge.formats.tensor_file import compute_model_digest, read_tensor_file
 from fedmerge.member.drift import DriftState
 from fedmerge.member.recipe import LARGE_DISCOUNT
 from fedmerge.torch.data.batches import BatchUnpacker
@@ -116,7 +116,10 @@ class Member:
         """Return the update as the reply's ``ArrayRecord``. ``update_options`` go to ``create_update``."""
         if (create_update := self._training.prepare_update(update_options)) is None:
             raise InvalidInputError("round_not_started", "finish_round was already called for this message.")
-        update, drift = create_update(None, noise_seed=self._noise_seed, quantize_changes=False)
+        inputs = self._read_file(records.REFERENCE_INPUTS_KEY, lambda path: read_tensor_file(path)[1])
+        update, drift = create_update(
+            None, noise_seed=self._noise_seed, quantize_changes=False, reference_inputs=inputs
+        )
         self._training.complete_round()
         self._sample_directory.cleanup()
         self._state[_DRIFT_RECORD_KEY] = ArrayRecord({"file": records.encode_file(drift.save)})

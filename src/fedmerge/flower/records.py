@@ -25,6 +25,7 @@ SPEC_KEY = "spec"
 MEAN_STEP_KEY = "mean-step"
 PREVIOUS_MODEL_KEY = "previous-model"
 MERGED_MEAN_STEP_KEY = "merged-mean-step"
+REFERENCE_INPUTS_KEY = "reference-inputs"
 UPDATE_KEY = "fedmerge-update"
 
 _WRAPPER_ATTRIBUTES = ("module", "_module", "_orig_mod")  # DataParallel, Opacus and torch.compile

@@ -13,6 +13,7 @@ from fedmerge.errors import FedmergeError, InvalidInputError
 from fedmerge.flower import records
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.reference import INPUTS_KEY, has_large_backbone
 from fedmerge.formats.reference_file import ReferenceSource, load_reference_inputs
 from fedmerge.formats.settings import (
     DEFAULT_IMPORTANCE,
@@ -72,9 +73,9 @@ class MergeStrategy(FedAvg):
             )
         settings = MergeSettings.parse_document({"importance": importance}, "wrong_importance", "A setting")
         self.spec, self.importance, self.thread_count = spec, settings.importance, thread_count
+        self._reference_inputs = None
         if reference_inputs is not None:
-            load_reference_inputs(spec, reference_inputs)  # Fails before the first round.
-        self._reference_inputs = reference_inputs
+            self._reference_inputs = {INPUTS_KEY: load_reference_inputs(spec, reference_inputs)[1]}
         self.quorum = 1 if allow_small_quorum else MIN_PRIVATE_QUORUM
         self.min_train_nodes: int = max(self.min_train_nodes, self.quorum)
         self.input_reports: dict[int, InputReport] = {}
@@ -112,6 +113,9 @@ class MergeStrategy(FedAvg):
             return encoded_files[id(tensors)]
 
         common_files = {records.SPEC_KEY: records.encode_file(self.spec.save)}
+        if self._reference_inputs is not None and has_large_backbone(self.spec):  # The nodes run it.
+            write_inputs = partial(write_tensor_file, arrays=self._reference_inputs)
+            common_files[records.REFERENCE_INPUTS_KEY] = records.encode_file(write_inputs)
         previous_model = self._models.get(self._base_version - 1)
         if self._mean_step is not None:
             common_files[records.MEAN_STEP_KEY] = encode_tensors(self._mean_step)

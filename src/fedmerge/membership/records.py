@@ -53,7 +53,8 @@ class NodeRecord(StoredRecord):
     share one memory limit.
 
     ``zone`` is the node's site. ``required_replica_count`` is the cluster's number of replicas before a
-    receipt, and equal in all members' records. A node's configuration gives both only their first value.
+    receipt, and equal in all members' records. A node's configuration gives both only their first value;
+    ``ignores_configured_zone`` keeps a zone that the operator has cleared from returning.
     ``disk_bytes`` is the size of the replicas' volume, as of the node's last start.
 
     ``generation`` counts the retired nodes that had the same name, and ``revoked_serials`` are their
@@ -87,6 +88,7 @@ class NodeRecord(StoredRecord):
     candidate_url: str | None = None
     voter_change_count: int = 0
     feature_version: int = 0
+    ignores_configured_zone: bool = False
 
     @property
     def is_member(self) -> bool:

@@ -301,8 +301,16 @@ class Membership:
             if not (stored.is_member and all(map(stored.accepts_certificate, record.certificate_serials))):
                 raise NodeRetiredError(stored.name)
             changes = record.model_dump(
-                exclude={"state", "generation", "revoked_serials", "voter_change_count"}
+                exclude={
+                    "state",
+                    "generation",
+                    "revoked_serials",
+                    "voter_change_count",
+                    "ignores_configured_zone",
+                }
             )
+            if stored.ignores_configured_zone:
+                changes["zone"] = None
             if stored.voter_change_count:
                 changes["etcd_url"] = stored.etcd_url and record.candidate_url
             serials = tuple(dict.fromkeys(stored.certificate_serials + record.certificate_serials))

@@ -16,6 +16,8 @@ from fedmerge.merge.outliers.tasks import convert_to_report
 
 Model = Mapping[str, Array]
 
+DUPLICATE_REPORT = InputReport(0.0, "duplicate_update", "Another member sent the same update.")
+
 
 @dataclass(frozen=True)
 class MergedUpdate:
@@ -64,9 +66,7 @@ def merge_round(
     distinct = {
         member: update for member, update in updates.items() if first_members[update.digest] == member
     }
-    reports = dict.fromkeys(
-        updates, InputReport(0.0, "duplicate_update", "Another member sent the same update.")
-    )
+    reports = dict.fromkeys(updates, DUPLICATE_REPORT)
     if not distinct:
         return MergedRound(None, reports, carriable)
     carried = [item.update for member, item in carriable.items() if member not in distinct]

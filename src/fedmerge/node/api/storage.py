@@ -40,7 +40,13 @@ async def change_topology(call: Call) -> Topology:
         replicas = request.replicas or get_replica_setting(members.values())
         changed = unify_zone_spellings(
             [
-                record.model_copy(update={"zone": zones[name], "required_replica_count": replicas})
+                record.model_copy(
+                    update={
+                        "zone": zones[name],
+                        "required_replica_count": replicas,
+                        "ignores_configured_zone": record.ignores_configured_zone or name in request.zones,
+                    }
+                )
                 for name, record in members.items()
             ]
         )
