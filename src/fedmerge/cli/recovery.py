@@ -22,6 +22,14 @@ commands = typer.Typer()
 _GZIP_MAGIC_NUMBER = b"\x1f\x8b"
 
 _Result = TypeVar("_Result")
+_SourceOption = Annotated[
+    str | None,
+    typer.Option(
+        "--continue-from",
+        metavar="SOURCE",
+        help="After sources_diverged, the source to keep: backup, archive, etcd or log:NODE.",
+    ),
+]
 
 
 def _check_backup_path(config_path: Path, output_path: Path) -> None:
@@ -113,26 +121,32 @@ def restore_cluster(
             help="Keep all tokens, members, nodes and data of the backup, even revoked or deleted ones.",
         ),
     ] = False,
+    source_name: _SourceOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Fill an empty metadata store from the nodes' commit logs. On etcd, start all nodes first."""
     from fedmerge.cluster.recovery.restore import restore_metadata
     from fedmerge.node.config import NodeConfig
 
+    if undo_revocations and source_name:
+        raise InvalidInputError("invalid_arguments", "--undo-revocations excludes --continue-from.")
     if archive_url is not None:
         if backup_path or undo_revocations:
             raise InvalidInputError(
                 "invalid_arguments", "--from-archive excludes FILE and --undo-revocations."
             )
-        _print_recovery(
-            {"archive": archive_url}, _restore_archive(config_path, archive_url, key_path), as_json
-        )
+        report, problem = _restore_archive(config_path, archive_url, key_path, source_name)
+        _print_recovery({"archive": archive_url, "archive_problem": problem}, report, as_json)
         return
-    report = asyncio.run(restore_metadata(NodeConfig.load(config_path), backup_path, undo_revocations))
+    report = asyncio.run(
+        restore_metadata(NodeConfig.load(config_path), backup_path, undo_revocations, source_name)
+    )
     _print_recovery({"backup": backup_path and str(backup_path)}, report, as_json)
 
 
-def _restore_archive(config_path: Path, url: str, key_path: Path | None) -> "RecoveryReport":
+def _restore_archive(
+    config_path: Path, url: str, key_path: Path | None, source_name: str | None
+) -> tuple["RecoveryReport", str | None]:
     from fedmerge.client.archive import load_settings
     from fedmerge.cluster.recovery.restore import restore_archive
     from fedmerge.node.config import NodeConfig
@@ -143,14 +157,16 @@ def _restore_archive(config_path: Path, url: str, key_path: Path | None) -> "Rec
         raise InvalidInputError("invalid_arguments", f"Pass --key-file with the archive's {KEY_FILE_NAME}.")
     config, settings = NodeConfig.load(config_path), load_settings(url, key_path)
     with show_progress("Restoring"):
-        report, problem = asyncio.run(restore_archive(config, settings))
+        report, problem = asyncio.run(restore_archive(config, settings, source_name))
     if problem:
-        typer.echo(f"{problem} The changes from that file on were not restored.", err=True)
-    return report
+        typer.echo(f"{problem} The archive's changes from that file on cannot be restored.", err=True)
+    return report, problem
 
 
 @commands.command("force-quorum")
-def force_quorum(config_path: NodeConfigOption, as_json: JsonOption = False) -> None:
+def force_quorum(
+    config_path: NodeConfigOption, source_name: _SourceOption = None, as_json: JsonOption = False
+) -> None:
     """Make this stopped node the only etcd voter, after a majority of the voters lost their disks.
 
     It takes later writes from the nodes that run with --metadata-only. Read the operator guide first.
@@ -159,7 +175,7 @@ def force_quorum(config_path: NodeConfigOption, as_json: JsonOption = False) -> 
     from fedmerge.node.config import NodeConfig
 
     config = NodeConfig.load(config_path)
-    report = asyncio.run(force_single_voter(config))
+    report = asyncio.run(force_single_voter(config, source_name))
     _print_recovery({"voters": config.load_voter_list().voters}, report, as_json)
 
 

@@ -11,7 +11,7 @@ from fedmerge.cluster.etcd.voter_list import VoterListUpdater
 from fedmerge.cluster.etcd.wal import write_commit_index
 from fedmerge.cluster.locking import lock_directory
 from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY, read_snapshot
-from fedmerge.cluster.recovery.plan import plan_recovery
+from fedmerge.cluster.recovery.plan import RecoveryRequest, plan_recovery
 from fedmerge.cluster.recovery.procedure import RecoveryReport, recover_metadata
 from fedmerge.errors import ConflictError
 from fedmerge.metadata.commit_log import LogWriter, delete_log, mark_incomplete
@@ -22,7 +22,7 @@ from fedmerge.node.commit_log.peers import get_log_directory
 from fedmerge.node.config import NodeConfig
 
 
-async def force_single_voter(config: NodeConfig) -> RecoveryReport:
+async def force_single_voter(config: NodeConfig, source_name: str | None = None) -> RecoveryReport:
     """Make the stopped node the only voter, with the commit logs' later writes. The call can be repeated."""
     directory = get_member_directory(config)
     missing_log_error = ConflictError(
@@ -51,15 +51,17 @@ async def force_single_voter(config: NodeConfig) -> RecoveryReport:
             async with run_member([*command, "--force-new-cluster"]) as process:
                 await client.wait_for_quorum(url, process)
                 await updater.refresh(url)
-                report = await _recover_metadata(config, store)
+                report = await _recover_metadata(config, store, source_name)
         forced_start.mark_finished(config)
         return report
 
 
-async def _recover_metadata(config: NodeConfig, store: EtcdStore) -> RecoveryReport:
+async def _recover_metadata(config: NodeConfig, store: EtcdStore, source_name: str | None) -> RecoveryReport:
     """After an interruption, the store is partly recovered, and the commit log has its earlier state."""
     stored = None if await store.get(RESTORE_MARKER_KEY) else await read_snapshot(store, time.time())
-    plan = await plan_recovery(config, stored)
+    if stored is None and source_name == "etcd":
+        source_name = f"log:{config.name}"
+    plan = await plan_recovery(config, RecoveryRequest("etcd", stored, source_name))
     if plan.snapshot is stored:
         _replace_log(config, plan.snapshot, is_original=config.name not in plan.missing_logs)
     return await recover_metadata(store, config, plan, "quorum_forced", node=config.name)

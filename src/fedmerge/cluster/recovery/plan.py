@@ -1,52 +1,68 @@
-"""Selects the state that a recovery continues from, and decides whether it has every confirmed commit.
-
-A node confirms a commit only when ``get_required_log_count`` logs have it. So if fewer logs than that are
-missing, one of the others has it, and so has the latest of them. That log also names every node that can have
-confirmed anything, because the addition of a node is a confirmed commit too.
-
-After a recovery, one node can confirm commits alone. The other logs do not show that, so the recovery marks
-them as superseded. A later recovery that has no log of the marked epoch then needs every log. If no other
-log can be marked, ``commit_log.unreached_nodes`` defers the commands.
-"""
+"""Collects the sources of a recovery, and fetches the state that ``sources.select_source`` selects."""
 
 import asyncio
 import time
 from collections.abc import Mapping
 from contextlib import aclosing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from datetime import UTC, datetime
 
 from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.cluster.recovery.collection import LogCollector
-from fedmerge.errors import ConflictError, NotFoundError, UnavailableError
+from fedmerge.cluster.recovery.sources import Divergence, Selection, Source, SourceKind, select_source
+from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedmerge.membership.records import NODE_PREFIX, NodeRecord
 from fedmerge.metadata.keys import AUDIT_PREFIX
-from fedmerge.metadata.snapshots import Snapshot
+from fedmerge.metadata.snapshots import Ancestor, Epoch, Snapshot
 from fedmerge.node.commit_log.peers import DiskReport, LogSummary
 from fedmerge.node.commit_log.quorum import get_required_log_count
 from fedmerge.node.config import NodeConfig
+from fedmerge.rounds.recovery.ancestry import StateSummary, collect_version_numbers, compute_digest
 
 _STARTUP_TIMEOUT_SECONDS = 5.0  # For nodes that were started just before the command.
 _POLL_INTERVAL_SECONDS = 0.25
 
 
 @dataclass(frozen=True)
-class RecoveryPlan:
-    """``reports`` and the ``logs`` of this cluster are by node name.
+class RecoveryRequest:
+    """``base`` is the state of a source of the kind ``base_kind``, if the command has one beside the logs.
 
-    ``is_complete`` means that ``snapshot`` has every confirmed commit. ``ignores_logs`` is the operator's
-    decision to return to an earlier state.
+    ``selected_name`` is the operator's choice among the sources. ``ignores_logs`` is the decision to return
+    to ``base``, with its tokens.
+    """
+
+    base_kind: SourceKind
+    base: Snapshot | None
+    selected_name: str | None = None
+    ignores_logs: bool = False
+
+
+@dataclass(frozen=True)
+class RecoveryPlan:
+    """``snapshot`` is the state of ``selection``, and ``parent`` describes it for the next epoch.
+
+    ``reports`` and the ``logs`` of this cluster are by node name.
     """
 
     snapshot: Snapshot
+    parent: Ancestor
     reports: Mapping[str, DiskReport]
     logs: Mapping[str, LogSummary]
-    missing_logs: frozenset[str]
-    required_log_count: int
+    selection: Selection
     ignores_logs: bool
 
     @property
     def is_complete(self) -> bool:
-        return not self.ignores_logs and bool(self.logs) and len(self.missing_logs) < self.required_log_count
+        """Whether ``snapshot`` has every confirmed commit."""
+        return self.parent.is_complete
+
+    @property
+    def missing_logs(self) -> frozenset[str]:
+        return self.selection.missing_logs
+
+    @property
+    def required_log_count(self) -> int:
+        return self.selection.required_log_count
 
     @property
     def has_archive(self) -> bool:
@@ -77,35 +93,98 @@ class RecoveryPlan:
         ]
 
 
-async def plan_recovery(
-    config: NodeConfig, base: Snapshot | None, ignores_logs: bool = False
-) -> RecoveryPlan:
-    """Plan to continue from the latest of ``base`` and the logs, or with ``ignores_logs`` from ``base``."""
-    base_nodes = base.list_records(NODE_PREFIX, NodeRecord) if base else []
+async def plan_recovery(config: NodeConfig, request: RecoveryRequest) -> RecoveryPlan:
+    """Raise ``ConflictError("sources_diverged")`` if only the operator can select the source."""
+    base_sources = [_describe_snapshot(config, request.base_kind, request.base)] if request.base else []
+    selected_name = request.base_kind if request.ignores_logs else request.selected_name
     deadline = time.monotonic() + (_STARTUP_TIMEOUT_SECONDS if config.metadata.backend == "etcd" else 0)
     async with aclosing(LogCollector(config)) as collector:
         while True:
-            await collector.collect_reports(base_nodes)
-            logs = _select_logs(collector.reports, base, ignores_logs)
-            latest = _find_latest_log(logs)
-            if latest and base and (ignores_logs or logs[latest].position <= base.position):
-                latest = None
-            nodes = logs[latest].nodes if latest else base_nodes
-            original_names = {name for name, log in logs.items() if log.is_original}
-            missing_logs = frozenset(node.name for node in nodes if node.is_member) - original_names
-            epoch_number = logs[latest].position[0] if latest else base.epoch.number if base else 0
-            is_superseded = any(log.superseding_epoch > epoch_number for log in logs.values())
-            required_count = 1 if is_superseded else get_required_log_count(config, nodes)
-            is_final = len(missing_logs) < required_count or missing_logs <= collector.reports.keys()
-            if is_final or time.monotonic() > deadline:
+            await collector.collect_reports(node for source in base_sources for node in source.nodes)
+            logs = _select_logs(collector.reports, request.base, request.ignores_logs)
+            sources = [*base_sources, *(_describe_log(config, name, log) for name, log in logs.items())]
+            is_available = any(selected_name in (None, source.name) for source in sources)
+            result = select_source(sources, selected_name) if is_available else None
+            is_proven = isinstance(result, Selection) and result.is_complete and not selected_name
+            node_names = {node.name for source in sources for node in source.nodes if node.is_member}
+            if is_proven or node_names <= collector.reports.keys() or time.monotonic() > deadline:
                 break
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-        if (snapshot := await collector.fetch_snapshot(latest) if latest else base) is None:
-            raise NotFoundError(
-                "no_commit_log",
-                f"Node {config.name} has no intact commit log. Use another node, or pass a backup file.",
-            )
-    return RecoveryPlan(snapshot, collector.reports, logs, missing_logs, required_count, ignores_logs)
+        selection = _require_selection(config, result, sources, selected_name)
+        source = selection.source
+        snapshot = await collector.fetch_snapshot(source.node_name) if source.kind == "log" else request.base
+    assert snapshot is not None
+    if request.ignores_logs:  # The logs that it discards still end the suspension of the operators.
+        original_names = {name for name, log in logs.items() if log.is_original}
+        is_superseded = any(log.superseding_epoch > snapshot.epoch.number for log in logs.values())
+        selection = replace(
+            selection,
+            missing_logs=frozenset(node.name for node in source.nodes if node.is_member) - original_names,
+            required_log_count=1 if is_superseded else source.required_log_count,
+        )
+    parent = Ancestor(
+        number=snapshot.epoch.number,
+        revision=snapshot.revision,
+        digest=source.state.digest or compute_digest(snapshot),
+        is_complete=selection.is_complete and not request.ignores_logs,
+    )
+    return RecoveryPlan(snapshot, parent, collector.reports, logs, selection, request.ignores_logs)
+
+
+def _describe_snapshot(config: NodeConfig, kind: SourceKind, snapshot: Snapshot) -> Source:
+    nodes = snapshot.list_records(NODE_PREFIX, NodeRecord)
+    return Source(kind, StateSummary.from_snapshot(snapshot), nodes, get_required_log_count(config, nodes))
+
+
+def _describe_log(config: NodeConfig, node_name: str, log: LogSummary) -> Source:
+    epoch = log.epoch or Epoch(cluster_id=log.cluster_id, number=log.position[0])
+    version_numbers = collect_version_numbers(log.federations)
+    return Source(
+        kind="log",
+        state=StateSummary(epoch, log.position[1], log.time, log.audit_keys, version_numbers),
+        nodes=log.nodes,
+        required_log_count=get_required_log_count(config, log.nodes),
+        node_name=node_name,
+        is_original=log.is_original,
+        superseding_epoch=log.superseding_epoch,
+    )
+
+
+def _require_selection(
+    config: NodeConfig,
+    result: Selection | Divergence | None,
+    sources: list[Source],
+    selected_name: str | None,
+) -> Selection:
+    if not sources:
+        raise NotFoundError(
+            "no_commit_log",
+            f"Node {config.name} has no intact commit log. Use another node, or pass a backup file.",
+        )
+    if result is None:
+        names = ", ".join(sorted(source.name for source in sources))
+        message = f"--continue-from is {selected_name!r}; expected one of the sources {names}."
+        raise InvalidInputError("invalid_arguments", message)
+    if isinstance(result, Divergence):
+        raise ConflictError(
+            "sources_diverged",
+            "Each of these sources has changes that the others lack: "
+            f"{'; '.join(map(_format_source, result.branches))}. Run the command again with "
+            f"{' or '.join(f'`--continue-from {source.name}`' for source in result.branches)}. "
+            "That discards the changes of the others, and suspends all tokens.",
+        )
+    return result
+
+
+def _format_source(source: Source) -> str:
+    def format_time(seconds: float) -> str:
+        return f"{datetime.fromtimestamp(seconds, UTC):%F %T} UTC"
+
+    state = source.state
+    details = [f"as of {format_time(state.time)}" if state.time else "of an earlier release"]
+    if state.epoch.number:
+        details.append(f"continuing the recovery of {format_time(state.epoch.number / 1000)}")
+    return f"{source.name} ({', '.join(details)})"
 
 
 async def supersede_logs(config: NodeConfig, plan: RecoveryPlan, epoch_number: int) -> None:

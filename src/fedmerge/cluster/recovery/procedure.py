@@ -48,6 +48,8 @@ class FederationLoss(NamedTuple):
 
 
 class RecoveryReport(NamedTuple):
+    source: str
+    discarded_sources: list[str]
     record_count: int
     is_complete: bool
     missing_logs: list[str]
@@ -80,11 +82,11 @@ async def recover_metadata(
     await ensure_formats(store, config)
     await loader.commit_writes([write for node in plan.list_nodes() for write in build_record_writes(node)])
     await repository.run_transaction(add_audit_entry)
-    if action == "metadata_restored" and not plan.is_complete:  # The original cluster may still run.
+    if not plan.is_complete:  # The archive can have later changes, and the original cluster may still run.
         await repository.run_transaction(pause_archive)
     # A survivor's etcd and a commit log lack only what their nodes missed, but a backup can be days old.
     is_recent = action == "quorum_forced" or any(
-        log.is_original and log.position >= plan.snapshot.position for log in plan.logs.values()
+        log.is_original and log.position == plan.snapshot.position for log in plan.logs.values()
     )
     names, epoch = await repository.list_federation_names(), _create_epoch(plan)
     suspended_operators = [] if plan.is_complete else await _suspend_operators(repository, plan, epoch)
@@ -110,6 +112,8 @@ async def recover_metadata(
     logged = {item.id: item.public_name for log in plan.logs.values() for item in log.federations}
     lost_ids = logged.keys() - {item.id for item in federations} if plan.ignores_logs else set()
     return RecoveryReport(
+        source=plan.selection.source.name,
+        discarded_sources=sorted(source.name for source in plan.selection.discarded),
         record_count=len(plan.snapshot.entries),
         is_complete=plan.is_complete,
         missing_logs=sorted(plan.missing_logs),
@@ -127,9 +131,13 @@ def _create_epoch(plan: RecoveryPlan) -> Epoch:
     """The clock orders two recoveries of which the second has read no log of the first."""
     logged_ids = (log.cluster_id for log in plan.logs.values() if log.cluster_id)
     numbers = [report.log.position[0] for report in plan.reports.values() if report.log]
+    previous = plan.snapshot.epoch
+    discarded_numbers = (source.state.epoch.number for source in plan.selection.discarded)
     return Epoch(
-        cluster_id=plan.snapshot.epoch.cluster_id or next(logged_ids, uuid4().hex),
-        number=max(int(time.time() * 1000), plan.snapshot.epoch.number, *numbers) + 1,
+        cluster_id=previous.cluster_id or next(logged_ids, uuid4().hex),
+        number=max(int(time.time() * 1000), previous.number, *numbers) + 1,
+        ancestors=(*previous.ancestors, plan.parent),
+        abandoned_numbers=tuple(sorted({*previous.abandoned_numbers, *discarded_numbers})),
     )
 
 

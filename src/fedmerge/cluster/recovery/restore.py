@@ -13,13 +13,12 @@ from fedmerge.archive.segments import read_metadata
 from fedmerge.cluster.etcd.creation import create_cluster
 from fedmerge.cluster.recovery.archived_objects import attach_archive
 from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY
-from fedmerge.cluster.recovery.plan import RecoveryPlan, plan_recovery
+from fedmerge.cluster.recovery.plan import RecoveryPlan, RecoveryRequest, plan_recovery
 from fedmerge.cluster.recovery.procedure import RecoveryReport, recover_metadata
 from fedmerge.cluster.recovery.used_numbers import ArchiveNumberFile, BackupNumberFile
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.membership.disk import load_disk_id
 from fedmerge.metadata.backup_file import decode_backup
-from fedmerge.metadata.snapshots import Snapshot
 from fedmerge.metadata.sqlite import create_database
 from fedmerge.node.commit_log.follower import is_restorable
 from fedmerge.node.config import NodeConfig, SqliteConfig
@@ -28,9 +27,12 @@ from fedmerge.storage.volumes import require_volume
 
 
 async def restore_metadata(
-    config: NodeConfig, path: Path | None, undo_revocations: bool = False
+    config: NodeConfig, path: Path | None, undo_revocations: bool = False, source_name: str | None = None
 ) -> RecoveryReport:
-    """Restore the latest of the logs and the backup at ``path``, or with ``undo_revocations`` the backup."""
+    """Restore the latest of the logs and the backup at ``path``, or with ``undo_revocations`` the backup.
+
+    ``source_name`` selects one of the sources, also if they have diverged.
+    """
     backup = None
     details: dict[str, JsonValue] = {"undo_revocations": True} if undo_revocations else {}
     if path is not None:
@@ -39,19 +41,21 @@ async def restore_metadata(
         details["backup_digest"] = hashlib.sha256(content).hexdigest()
     elif undo_revocations:
         raise InvalidInputError("invalid_arguments", "--undo-revocations needs a backup file.")
-    plan = await _prepare_restore(config, backup, undo_revocations)
+    plan = await _prepare_restore(config, RecoveryRequest("backup", backup, source_name, undo_revocations))
     async with config.create_store() as store:
         number_file = BackupNumberFile(path) if path else None
         return await recover_metadata(store, config, plan, "metadata_restored", number_file, **details)
 
 
-async def restore_archive(config: NodeConfig, settings: ArchiveSettings) -> tuple[RecoveryReport, str | None]:
+async def restore_archive(
+    config: NodeConfig, settings: ArchiveSettings, source_name: str | None = None
+) -> tuple[RecoveryReport, str | None]:
     """Restore the latest of the logs and the archive. Also return the error of a damaged segment."""
     with closing(Archive(settings)) as archive:
         snapshot, problem = await read_metadata(archive)
         record = snapshot.get_record(ARCHIVE_KEY)
         assert record is not None, "only a cluster with this record writes a segment"
-        plan = await _prepare_restore(config, snapshot)
+        plan = await _prepare_restore(config, RecoveryRequest("archive", snapshot, source_name))
         plan = replace(plan, snapshot=await attach_archive(plan.snapshot, archive, record))
         async with config.create_store() as store:
             report = await recover_metadata(
@@ -60,17 +64,15 @@ async def restore_archive(config: NodeConfig, settings: ArchiveSettings) -> tupl
     return report, problem
 
 
-async def _prepare_restore(
-    config: NodeConfig, base: Snapshot | None, ignores_logs: bool = False
-) -> RecoveryPlan:
+async def _prepare_restore(config: NodeConfig, request: RecoveryRequest) -> RecoveryPlan:
     """Create the store if there is none. Raise if it holds anything but an interrupted recovery."""
-    plan = await plan_recovery(config, base, ignores_logs)
+    plan = await plan_recovery(config, request)
     require_volume(config.data_directory)
     load_disk_id(config.data_directory)  # On SQLite, the node has not yet created its new directory.
     if not isinstance(config.metadata, SqliteConfig):
         await create_cluster(config, plan.list_nodes())
         if plan.missing_logs - plan.reports.keys():  # The creation has waited for the voters to start.
-            plan = await plan_recovery(config, base, ignores_logs)
+            plan = await plan_recovery(config, request)
     elif not config.metadata.path.exists():
         create_database(config.metadata.path)
     async with config.create_store() as store:

@@ -13,7 +13,7 @@ from fedmerge.membership.tls import get_peer_identity
 from fedmerge.metadata.backup_file import encode_backup
 from fedmerge.metadata.commit_log import LogContent, mark_superseded, read_log
 from fedmerge.metadata.keys import AUDIT_PREFIX
-from fedmerge.metadata.snapshots import Position
+from fedmerge.metadata.snapshots import Epoch, Position
 from fedmerge.node.config import NodeConfig
 from fedmerge.rounds.keys import FEDERATION_PREFIX
 from fedmerge.rounds.records import Federation
@@ -26,7 +26,7 @@ SUPERSEDE_PATH = LOG_PATH + "/supersede"
 
 
 class LogSummary(Schema):
-    """``audit_keys`` relate the log to a backup from before ``cluster_id`` existed."""
+    """``audit_keys`` relate the log to states of earlier releases. A node of 0.4.0 sends no ``epoch``."""
 
     cluster_id: str
     position: Position
@@ -36,6 +36,7 @@ class LogSummary(Schema):
     nodes: list[NodeRecord]
     federations: list[Federation]
     audit_keys: frozenset[str]
+    epoch: Epoch | None = None
 
 
 class DiskReport(Schema):
@@ -72,11 +73,13 @@ def create_disk_report(config: NodeConfig) -> DiskReport:
             cluster_id=snapshot.epoch.cluster_id,
             position=snapshot.position,
             time=snapshot.time,
-            is_original=content.is_original,
+            # A release without a log writes that file, so it has run since the last append.
+            is_original=content.is_original and not config.revocation_file.exists(),
             superseding_epoch=content.superseding_epoch,
             nodes=snapshot.list_records(NODE_PREFIX, NodeRecord),
             federations=[f for f in snapshot.list_records(FEDERATION_PREFIX, Federation) if not f.is_deleted],
             audit_keys=frozenset(key for key in snapshot.entries if key.startswith(AUDIT_PREFIX)),
+            epoch=snapshot.epoch,
         )
     replica_names = frozenset(path.name for path in config.data_directory.glob("chunks/chunks/*"))
     return DiskReport(node=config.name, log=summary, replica_names=replica_names)

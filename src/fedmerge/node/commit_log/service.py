@@ -15,6 +15,7 @@ from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.batching import BatchingStore, ReadBatcher
 from fedmerge.metadata.commit_log import LogContent
+from fedmerge.metadata.snapshots import EPOCH_KEY, Epoch
 from fedmerge.node.commit_log.follower import LogFollower
 from fedmerge.node.commit_log.peers import LOG_PATH, add_recovery_routes, get_log_directory
 from fedmerge.node.commit_log.quorum import get_required_log_count
@@ -58,7 +59,6 @@ class CommitLogService:
     async def start(self) -> None:
         with suppress(FedmergeError, OSError):
             await self._poll_changes()
-            self._config.revocation_file.unlink(missing_ok=True)  # An earlier release's subset of the log.
         self._tasks.add(asyncio.create_task(repeat_step(self._poll_changes, _POLL_INTERVAL_SECONDS)))
 
     async def close(self) -> None:
@@ -80,6 +80,8 @@ class CommitLogService:
                     logger.error("%s", error)
                 self._membership.commit_log_error = error.message
             raise
+        if self._follower.revision and not self._membership.logged_revision:
+            self._config.revocation_file.unlink(missing_ok=True)  # An earlier release's subset of the log.
         self._membership.logged_revision = self._follower.revision
         self._membership.commit_log_error = (
             "The metadata store lacks commits that the log has." if self._follower.is_diverged else None
@@ -168,5 +170,9 @@ class CommitLogService:
         # The node's clock is confirmed only after its services have started.
         repository = Repository(self._store, self._repository.get_time)
         repository.actor = self._repository.actor
+        epoch, logged_epoch = await repository.read_record(EPOCH_KEY) or Epoch(), content.snapshot.epoch
+        if not epoch.accepts_late_log(logged_epoch) or self._config.revocation_file.exists():
+            content = content._replace(is_original=False)
         await operator_recovery.apply_late_log(repository, self._config.name, content)
-        await apply_late_log(repository, self._config.name, content)
+        if logged_epoch.number not in epoch.abandoned_numbers or epoch.find_ancestor(logged_epoch.number):
+            await apply_late_log(repository, self._config.name, content)

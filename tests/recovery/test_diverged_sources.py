@@ -1,0 +1,87 @@
+"""A recovery takes no log of another history for a later state, or for proof."""
+
+import shutil
+
+import pytest
+
+from tests.archive.support import destroy_all_disks, run_archive_command, wait_until_archived
+from tests.support.commands import assert_command_fails
+from tests.support.federations import start_federation
+from tests.support.restores import (
+    assert_refused,
+    delete_commit_logs,
+    delete_etcd_data,
+    delete_metadata,
+    restore_backup,
+    run_cluster_command,
+    start_metadata_only,
+    wait_until_logged,
+)
+
+
+@pytest.mark.parametrize("kind", ["backup", "archive"])
+def test_logs_of_an_earlier_restore_do_not_override_a_later_source(start_cluster, tmp_path, kind):
+    cluster, directory = start_cluster(node_count=2), tmp_path / "archive"
+    federation = start_federation(cluster, tmp_path, 4, quorum=3, max_rounds_per_week=20)
+    operator = federation.operator
+    run_archive_command(cluster, "configure", directory.as_uri())
+
+    def save_state(name):
+        wait_until_archived(cluster)
+        run_cluster_command(cluster, "backup", "--output", tmp_path / f"{name}.gz")
+        cluster.kill(*cluster.nodes)
+        shutil.copytree(directory, tmp_path / name)
+        return (
+            [tmp_path / f"{name}.gz"] if kind == "backup" else ["--from-archive", (tmp_path / name).as_uri()]
+        )
+
+    federation.run_round()
+    earlier_arguments = save_state("earlier")
+    cluster.restart(*cluster.nodes)
+    version = federation.run_round()
+    operator.remove_member("member-03")
+    later_arguments = save_state("later")
+    destroy_all_disks(cluster) if kind == "archive" else delete_commit_logs(cluster)
+    restore_backup(cluster, *earlier_arguments)
+    operator.confirm_members()
+
+    delete_metadata(cluster)
+    arguments = ("cluster", "restore", *later_arguments, "--config", cluster.nodes["node-1"].config_path)
+    assert_command_fails("sources_diverged", f"`--continue-from {kind}`", *arguments)
+    assert_command_fails("invalid_arguments", "log:node-1", *arguments, "--continue-from", "node-1")
+    report = restore_backup(cluster, *later_arguments, "--continue-from", kind)
+    assert (report["source"], report["discarded_sources"]) == (kind, ["log:node-1", "log:node-2"])
+    assert not report["is_complete"]
+    wait_until_logged(cluster, "member_removed")
+    assert_refused(federation.clients["member-00"], code="token_suspended")
+    operator.confirm_members()
+    assert_refused(federation.clients["member-03"])
+    assert operator.replay_on_cluster(version.number) == version.model_digest
+    assert restore_backup(cluster)["is_complete"]
+
+
+def test_repeated_force_quorum_takes_the_logs_that_the_first_one_lacked(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    federation = start_federation(cluster, tmp_path, 3)
+    wait_until_logged(cluster, federation.name)
+    cluster.kill("node-1")
+    version = federation.run_round()
+    delete_etcd_data(cluster, "node-2", "node-3")
+    assert not run_cluster_command(cluster, "force-quorum")["is_complete"]
+    for name in ("node-2", "node-3"):
+        start_metadata_only(cluster.nodes[name])
+    assert run_cluster_command(cluster, "force-quorum")["is_complete"]
+    delete_etcd_data(cluster, "node-2", "node-3")
+    cluster.restart(*cluster.nodes)
+    assert federation.clients["member-00"].get_latest_version() == version
+
+
+def test_log_proves_nothing_after_its_node_has_run_a_release_without_a_log(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3)
+    wait_until_logged(cluster, federation.name)
+    cluster.kill(*cluster.nodes)
+    cluster.nodes["node-2"].config.revocation_file.write_text("{}")  # As commit 0314fa8 does.
+    assert restore_backup(cluster)["missing_logs"] == ["node-2"]
+    wait_until_logged(cluster, "tokens_suspended")
+    assert_refused(federation.clients["member-00"], code="token_suspended")
