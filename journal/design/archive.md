@@ -82,5 +82,5 @@ offloaded input replayed. `benchmarks/archive.py` measures bursts of 2.9 GB; doc
 ## Not done
 
 - An offloaded input keeps its object record in the metadata, so etcd grows with the rounds.
-- The archive has one snapshot. If that file is damaged at the moment of a disaster, the objects cannot be attributed.
+- Only the snapshot has two files. A damaged segment still ends the restored state; a copy of each would double the requests.
 - Buckets with versioning are refused, because they would keep erased files. So nothing protects the archive from its own credentials.

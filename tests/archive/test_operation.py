@@ -105,7 +105,7 @@ def test_verification_finds_damage_and_the_cluster_repairs_it(url, start_cluster
     deleted, truncated, swapped, intact, *_ = (
         f"objects/{name}/0" for name in backend.list_directory("objects")
     )
-    (snapshot,) = (name for name in backend.list_directory("log") if name.split("-")[1] == "0")
+    snapshot, _ = sorted(name for name in backend.list_directory("log") if name.split("-")[1] == "0")
     backend.delete_file(deleted)
     backend.write_file(truncated, b"")
     backend.write_file(swapped, backend.read_file(intact))

@@ -12,6 +12,7 @@ from fedmerge import Client, create_mlp_spec
 from fedmerge.client import OperatorClient
 from fedmerge.errors import UploadRejectedError
 from tests.archive.support import (
+    create_arguments,
     destroy_all_disks,
     list_alert_messages,
     list_files,
@@ -21,7 +22,7 @@ from tests.archive.support import (
     wait_until_archived,
 )
 from tests.recovery.test_missing_logs import shift_clock
-from tests.support.commands import run_json_command
+from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.federations import start_federation
 from tests.support.restores import (
     assert_refused,
@@ -29,6 +30,7 @@ from tests.support.restores import (
     revert_to_backup,
     run_cluster_command,
 )
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 from tests.torch.test_member import Alliance, create_batches, train_model
 
 
@@ -227,7 +229,7 @@ def test_cluster_from_an_older_backup_changes_the_archive_only_after_its_configu
     directory_url, start_cluster, tmp_path
 ):
     cluster = start_cluster(node_count=2)
-    federation = start_federation(cluster, tmp_path, 3)
+    federation = start_federation(cluster, tmp_path, 4)
     run_archive_command(cluster, "configure", directory_url)
     run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     federation.run_round()
@@ -240,6 +242,17 @@ def test_cluster_from_an_older_backup_changes_the_archive_only_after_its_configu
     federation.run_round()
     assert "paused" in list_alert_messages(cluster)[0]
     assert set(list_files(backend)) == names
-    run_archive_command(cluster, "configure", directory_url)
+    arguments = create_arguments(cluster, "configure", directory_url)
+    assert_command_fails("archive_in_use", f"1 versions of '{federation.name}' (1 to 1)", *arguments)
+    assert set(list_files(backend)) == names
+
+    run_archive_command(cluster, "configure", directory_url, "--abandon-data")
     wait_until_archived(cluster)
+    assert names & set(list_files(backend)) == {name for name in names if name.startswith("objects/")}
+    federation.operator.change_federation(quorum=3)
+    federation.operator.remove_member("member-03")
+    erasure = federation.operator.erase_member(
+        "member-03", confirm="member-03", wait_seconds=DEFAULT_TIMEOUT_SECONDS
+    )
+    assert erasure.deletion.state == "complete"
     assert not names & set(list_files(backend))

@@ -1,9 +1,13 @@
 """The chain of segments that a restore reads, also if two coordinators have written at once."""
 
+import time
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
+from fedmerge.archive import files
+from fedmerge.archive.backend import DirectoryBackend
 from fedmerge.archive.files import Archive
 from fedmerge.archive.segments import Segment, read_metadata, select_chain, write_segment
 from fedmerge.errors import IntegrityError, UnavailableError
@@ -34,7 +38,9 @@ def archive(directory_url):
 
 
 @pytest.mark.anyio
-async def test_damaged_segment_ends_the_metadata_and_a_damaged_snapshot_is_an_error(archive, tmp_path):
+async def test_bad_segment_ends_the_metadata_and_only_two_damaged_snapshot_files_are_an_error(
+    archive, tmp_path
+):
     await archive.prepare_location()
     values = ({"kept": b"1", "deleted": b"1"}, {"deleted": None, "added": b"2"}, {"kept": b"3"})
     for index, changes in enumerate(values):
@@ -49,6 +55,13 @@ async def test_damaged_segment_ends_the_metadata_and_a_damaged_snapshot_is_an_er
     (tmp_path / "off site/log/0-2-3").write_bytes((tmp_path / "off site/log/0-1-2").read_bytes())
     *state, problem = await read_values()
     assert state == [{"kept": b"1", "added": b"2"}, 1] and "log/0-2-3" in problem
+    (tmp_path / "off site/log/0-1-2").unlink()
+    *state, problem = await read_values()
+    assert state == [{"kept": b"1", "deleted": b"1"}, 0] and "lacks a segment before log/0-2-3" in problem
+    for damage_file in (lambda path: path.write_bytes(b""), Path.unlink):
+        damage_file(tmp_path / "off site/log/0-0-1")
+        assert [*await read_values()] == [*state, problem]
+    (tmp_path / "off site/log/0-0-1.copy").write_bytes(b"")
     (tmp_path / "off site/log/0-0-1").write_bytes(b"")
     with pytest.raises(IntegrityError, match="damaged"):
         await read_values()
@@ -59,3 +72,17 @@ async def test_write_does_not_create_an_absent_directory(archive, tmp_path):
     with pytest.raises(UnavailableError, match="not accessible"):
         await archive.write_file("objects/upload/0", b"chunk")
     assert not (tmp_path / "off site").exists()
+
+
+@pytest.mark.anyio
+async def test_timeout_applies_to_each_page_of_a_listing(archive, tmp_path, monkeypatch):
+    def list_slowly(backend, name):
+        time.sleep(0.02)
+        return list_directory(backend, name)
+
+    object_ids, list_directory = [f"{index:032x}" for index in range(150)], DirectoryBackend.list_directory
+    for object_id in object_ids:
+        (tmp_path / "off site/objects" / object_id / "0").mkdir(parents=True)
+    monkeypatch.setattr(DirectoryBackend, "list_directory", list_slowly)
+    monkeypatch.setattr(files, "_TIMEOUT_SECONDS", 2.9)
+    assert (await archive.list_chunks()).paths == {f"{object_id}/0" for object_id in object_ids}

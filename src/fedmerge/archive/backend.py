@@ -2,13 +2,17 @@
 
 import shutil
 from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from fedmerge.formats.files import create_directory, sync_directory, write_file_durably
 
 
 class Backend(ABC):
-    """Names are relative paths. A failure is an ``OSError``, and an absent file a ``FileNotFoundError``."""
+    """Names are relative paths. A failure is an ``OSError``, and an absent file a ``FileNotFoundError``.
+
+    An iterator does a bounded amount of work for each item, so that a timeout can apply to each.
+    """
 
     @abstractmethod
     def prepare_location(self) -> None:
@@ -26,8 +30,12 @@ class Backend(ABC):
         """Return the base names of its files and directories, or none if it is absent."""
 
     @abstractmethod
-    def list_tree(self, name: str) -> list[str]:
-        """Return the paths of the files in its subdirectories, relative to it."""
+    def list_tree(self, name: str, is_selected: Callable[[str], object]) -> Iterator[list[str]]:
+        """Yield pages of the relative paths of the files in each subdirectory whose name ``is_selected``."""
+
+    def erase_old_versions(self, name: str, is_selected: Callable[[str], object]) -> Iterator[None]:
+        """Erase what the storage keeps of the deleted files below each entry whose name ``is_selected``."""
+        return iter(())
 
     @abstractmethod
     def delete_file(self, name: str) -> None:
@@ -62,11 +70,10 @@ class DirectoryBackend(Backend):
         except FileNotFoundError:
             return []
 
-    def list_tree(self, name: str) -> list[str]:
-        parents = [item for item in self.list_directory(name) if (self._root / name / item).is_dir()]
-        return [
-            f"{parent}/{child}" for parent in parents for child in self.list_directory(f"{name}/{parent}")
-        ]
+    def list_tree(self, name: str, is_selected: Callable[[str], object]) -> Iterator[list[str]]:
+        for parent in filter(is_selected, self.list_directory(name)):
+            if (self._root / name / parent).is_dir():
+                yield [f"{parent}/{child}" for child in self.list_directory(f"{name}/{parent}")]
 
     def delete_file(self, name: str) -> None:
         (self._root / name).unlink(missing_ok=True)

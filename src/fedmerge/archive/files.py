@@ -6,8 +6,10 @@ can stand in for another.
 
 import asyncio
 import os
-from collections.abc import Callable
+import re
+from collections.abc import AsyncIterator, Callable, Iterator
 from functools import cached_property
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 from urllib.parse import unquote
@@ -25,6 +27,7 @@ from fedmerge.protocol.archive_messages import ArchiveSettings
 _Result = TypeVar("_Result")
 
 OBJECT_DIRECTORY = "objects"
+_OBJECT_ID_PATTERN = re.compile(r"[0-9a-f]{32}")  # A file server can add entries of its own.
 _IDENTITY_NAME = "identity"
 _FORMAT_BYTE = b"\x01"
 _HEADER_BYTES = 13
@@ -37,6 +40,10 @@ class Identity(StoredRecord):
 
     archive_id: str
     epoch: Epoch
+
+
+def is_object_id(name: str) -> bool:
+    return _OBJECT_ID_PATTERN.fullmatch(name) is not None
 
 
 def format_chunk_name(object_id: str, index: int) -> str:
@@ -108,8 +115,16 @@ class Archive:
 
     async def list_chunks(self) -> ChunkListing:
         """It takes one request per 1,000 chunks."""
-        paths = await self._run_call(lambda: self._backend.list_tree(OBJECT_DIRECTORY))
-        return ChunkListing(frozenset(paths))
+        pages = self._run_steps(lambda: self._backend.list_tree(OBJECT_DIRECTORY, is_object_id))
+        return ChunkListing(frozenset([path async for page in pages for path in page]))
+
+    async def list_object_ids(self) -> set[str]:
+        return set(filter(is_object_id, await self.list_directory(OBJECT_DIRECTORY)))
+
+    async def erase_old_versions(self, name: str, is_selected: Callable[[str], object]) -> None:
+        """A bucket that has or had versioning keeps deleted files. ``is_selected`` gets names in ``name``."""
+        async for _ in self._run_steps(lambda: self._backend.erase_old_versions(name, is_selected)):
+            pass
 
     async def delete_file(self, name: str) -> None:
         await self._run_call(lambda: self._backend.delete_file(name))
@@ -124,6 +139,12 @@ class Archive:
         from fedmerge.archive.s3 import S3Backend  # Only a node with such an archive loads boto3.
 
         return S3Backend(self.settings.url, self.settings.s3)
+
+    async def _run_steps(self, create_iterator: Callable[[], Iterator[_Result]]) -> AsyncIterator[_Result]:
+        """Apply the timeout to each item."""
+        iterator = await self._run_call(create_iterator)
+        while items := await self._run_call(lambda: list(islice(iterator, 1))):
+            yield items[0]
 
     async def _run_call(self, function: Callable[[], _Result]) -> _Result:
         try:

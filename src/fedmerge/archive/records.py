@@ -10,19 +10,24 @@ from fedmerge.metadata.snapshots import EPOCH_KEY
 from fedmerge.metadata.transactions import StoreReader
 from fedmerge.protocol.archive_messages import ArchiveSettings, ArchiveStatus
 
-_PAUSE_MESSAGE = "Archiving is paused after a restore. `fedmerge cluster archive configure` resumes it."
+_PAUSE_MESSAGE = (
+    "Archiving is paused, because the archive can have changes that this cluster lacks. "
+    "`fedmerge cluster archive configure` lists them, or resumes it."
+)
 
 
 class ArchiveRecord(StoredRecord):
     """Each write restarts the archiving with a snapshot.
 
     With ``is_paused``, the cluster only reads the archive: it may be a trial restore beside the real cluster.
+    The operator has decided to replace the archive's metadata of the epoch ``abandoned_epoch_number``.
     """
 
     settings: ArchiveSettings
     identity: Identity
     configured_at: float
     is_paused: bool = False
+    abandoned_epoch_number: int | None = None
 
     @property
     def archive_id(self) -> str:

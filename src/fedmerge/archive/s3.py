@@ -1,6 +1,6 @@
 """An archive in an S3 bucket. It uses only the given credentials, and never looks for others."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import boto3
@@ -33,9 +33,13 @@ class S3Backend(Backend):
             self._client = session.client("s3", endpoint_url=endpoint_url, config=_CONFIG)
 
     def prepare_location(self) -> None:
+        if self._get_versioning_status() == "Enabled":
+            raise OSError(f"the bucket {self._bucket} has versioning, so it would keep erased files")
+
+    def _get_versioning_status(self) -> str | None:
+        """Return ``None`` if the bucket has never had versioning."""
         with _convert_errors():
-            if self._client.get_bucket_versioning(Bucket=self._bucket).get("Status") == "Enabled":
-                raise OSError(f"the bucket {self._bucket} has versioning, so it would keep erased files")
+            return self._client.get_bucket_versioning(Bucket=self._bucket).get("Status") or None
 
     def write_file(self, name: str, content: bytes) -> None:
         with _convert_errors():
@@ -46,19 +50,38 @@ class S3Backend(Backend):
             return bytes(self._client.get_object(Bucket=self._bucket, Key=self._prefix + name)["Body"].read())
 
     def list_directory(self, name: str) -> list[str]:
-        return self._list_keys(name, Delimiter="/")
+        return [key for page in self._list_keys(name, Delimiter="/") for key in page]
 
-    def list_tree(self, name: str) -> list[str]:
-        return self._list_keys(name)
+    def list_tree(self, name: str, is_selected: Callable[[str], object]) -> Iterator[list[str]]:
+        for page in self._list_keys(name):
+            yield [key for key in page if is_selected(key.partition("/")[0])]
 
-    def _list_keys(self, name: str, **options: str) -> list[str]:
-        prefix, keys = f"{self._prefix}{name}/", list[str]()
+    def _list_keys(self, name: str, **options: str) -> Iterator[list[str]]:
+        prefix = f"{self._prefix}{name}/"
         with _convert_errors():
             paginator = self._client.get_paginator("list_objects_v2")
             for page in paginator.paginate(Bucket=self._bucket, Prefix=prefix, **options):
-                keys += (item["Key"] for item in page.get("Contents", ()))
+                keys = [item["Key"] for item in page.get("Contents", ())]
                 keys += (item["Prefix"] for item in page.get("CommonPrefixes", ()))
-        return [key.removeprefix(prefix).rstrip("/") for key in keys if key != prefix]
+                yield [key.removeprefix(prefix).rstrip("/") for key in keys if key != prefix]
+
+    def erase_old_versions(self, name: str, is_selected: Callable[[str], object]) -> Iterator[None]:
+        if self._get_versioning_status() is None:
+            return
+        prefix, versions, markers = f"{self._prefix}{name}/", [], []
+        with _convert_errors():
+            paginator = self._client.get_paginator("list_object_versions")
+            for page in paginator.paginate(Bucket=self._bucket, Prefix=prefix):
+                versions += [
+                    (v["Key"], v["VersionId"]) for v in page.get("Versions", ()) if not v["IsLatest"]
+                ]
+                markers += [(item["Key"], item["VersionId"]) for item in page.get("DeleteMarkers", ())]
+                yield
+            # Markers are last, because the deletion of one makes the version before it current again.
+            for key, version_id in versions + markers:
+                if is_selected(key.removeprefix(prefix).partition("/")[0]):
+                    self._client.delete_object(Bucket=self._bucket, Key=key, VersionId=version_id)
+                    yield
 
     def delete_file(self, name: str) -> None:
         with _convert_errors():

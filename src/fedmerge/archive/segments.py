@@ -1,12 +1,14 @@
 """The metadata in an archive: a snapshot, and a chain of segments with the changes after it.
 
-Segments are never modified, so two coordinators that overlap only write alternative chains.
+Segments are never modified, so two coordinators that overlap only write alternative chains. A snapshot has
+two files, because no object can be attributed without it.
 """
 
 import asyncio
 import json
 import re
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import NamedTuple
 
 from fedmerge.archive.files import Archive
@@ -16,7 +18,8 @@ from fedmerge.metadata.snapshots import Position, Snapshot
 from fedmerge.metadata.store import Changes
 
 _DIRECTORY = "log"
-_NAME_PATTERN = re.compile(r"([0-9]+)-([0-9]+)-([0-9]+)")
+_COPY_SUFFIX = ".copy"
+_NAME_PATTERN = re.compile(rf"([0-9]+)-([0-9]+)-([0-9]+)(?:{re.escape(_COPY_SUFFIX)})?")
 
 
 class Segment(NamedTuple):
@@ -29,6 +32,10 @@ class Segment(NamedTuple):
     @property
     def name(self) -> str:
         return f"{_DIRECTORY}/{'-'.join(map(str, self))}"
+
+    @property
+    def file_names(self) -> tuple[str, ...]:
+        return (self.name,) if self.start_revision else (self.name, self.name + _COPY_SUFFIX)
 
     @property
     def position(self) -> Position:
@@ -53,18 +60,36 @@ async def list_file_names(archive: Archive) -> set[str]:
 
 
 async def list_chain(archive: Archive) -> list[Segment]:
+    return select_chain(await _list_segments(archive))
+
+
+async def find_latest_segment(archive: Archive) -> Segment | None:
+    """Return the one with the highest position, also if no chain leads to it."""
+    return max(await _list_segments(archive), key=lambda segment: segment.position, default=None)
+
+
+async def _list_segments(archive: Archive) -> set[Segment]:
     matches = map(_NAME_PATTERN.fullmatch, await archive.list_directory(_DIRECTORY))
-    return select_chain(Segment(*map(int, match.groups())) for match in matches if match)
+    return {Segment(*map(int, match.groups())) for match in matches if match}
 
 
-async def delete_superseded_segments(archive: Archive, snapshot: Segment) -> None:
-    """Delete each file, also a partly written one, that can hold a value from before ``snapshot``."""
-    for match in map(_NAME_PATTERN.match, await archive.list_directory(_DIRECTORY)):
-        name = match and f"{_DIRECTORY}/{match.string}"
-        if match and name and name != snapshot.name:
-            segment = Segment(*map(int, match.groups()))
-            if (segment.epoch_number, segment.start_revision or segment.stop_revision) < snapshot.position:
-                await archive.delete_file(name)
+def select_superseded_names(names: set[str], snapshot: Segment, abandoned_epoch_number: int) -> set[str]:
+    """Return the files, also partly written ones, that can hold a value from before ``snapshot``.
+
+    So can those of each other epoch up to ``abandoned_epoch_number``.
+    """
+    superseded_names = set()
+    for name in names.difference(snapshot.file_names):
+        if match := _NAME_PATTERN.match(name.removeprefix(f"{_DIRECTORY}/")):
+            epoch_number, start_revision, stop_revision = map(int, match.groups())
+            is_abandoned = snapshot.epoch_number < epoch_number <= abandoned_epoch_number
+            if is_abandoned or (epoch_number, start_revision or stop_revision) < snapshot.position:
+                superseded_names.add(name)
+    return superseded_names
+
+
+async def erase_old_versions(archive: Archive) -> None:
+    await archive.erase_old_versions(_DIRECTORY, _NAME_PATTERN.match)
 
 
 async def write_segment(archive: Archive, segment: Segment, changes: Changes, now: float) -> int:
@@ -72,29 +97,42 @@ async def write_segment(archive: Archive, segment: Segment, changes: Changes, no
     written = {key: entry for key, entry in changes.entries.items() if entry}
     content = json.dumps(sorted(changes.entries.keys() - written.keys())).encode() + b"\n"
     content += await asyncio.to_thread(encode_backup, Snapshot(written, changes.revision, now))
-    await archive.write_file(segment.name, content)
+    for name in segment.file_names:
+        await archive.write_file(name, content)
     return len(content)
 
 
 async def read_metadata(archive: Archive) -> tuple[Snapshot, str | None]:
     """Return the latest state that the archive has, and the error of the segment that ended it early."""
     while True:
-        chain = await list_chain(archive)
+        chain = select_chain(listed := await _list_segments(archive))
         try:
             snapshot, problem = await _read_chain(archive, chain)
         except NotFoundError:
             if chain[:1] == (await list_chain(archive))[:1]:
                 raise
         else:  # A running cluster's new snapshot deletes the segments that were being read.
+            if problem is None and (later := [item for item in listed if item.position > chain[-1].position]):
+                problem = f"The archive {archive.settings.url} lacks a segment before {min(later).name}."
             if problem is None or chain[:1] == (await list_chain(archive))[:1]:
                 return snapshot, problem
+
+
+async def _read_segment(archive: Archive, segment: Segment) -> bytes:
+    try:
+        return await archive.read_file(segment.name)
+    except (IntegrityError, NotFoundError):
+        for name in segment.file_names[1:]:
+            with suppress(IntegrityError, NotFoundError):
+                return await archive.read_file(name)
+        raise
 
 
 async def _read_chain(archive: Archive, chain: list[Segment]) -> tuple[Snapshot, str | None]:
     snapshot: Snapshot | None = None
     for segment in chain:
         try:
-            deleted_keys, _, content = (await archive.read_file(segment.name)).partition(b"\n")
+            deleted_keys, _, content = (await _read_segment(archive, segment)).partition(b"\n")
         except (IntegrityError, NotFoundError) as error:
             if snapshot is None:
                 raise

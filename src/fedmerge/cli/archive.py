@@ -37,6 +37,10 @@ def configure_archive(
             "--key-file", metavar="FILE", help=f"Default: {KEY_FILE_NAME} beside --config, created if absent."
         ),
     ] = None,
+    abandons_data: Annotated[
+        bool,
+        typer.Option("--abandon-data", help="Give up the archive's changes that this cluster lacks."),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Start or resume archiving. S3's credentials, endpoint and region come from the AWS_* variables."""
@@ -47,7 +51,7 @@ def configure_archive(
     # A new key gets its name once the cluster has accepted it. A repeated command sends the same one.
     is_new = key_path is None and not path.exists()
     source_path = path.with_name(f"{KEY_FILE_NAME}.pending") if is_new else path
-    client.configure_archive(load_settings(url, source_path, creates_key=is_new))
+    client.configure_archive(load_settings(url, source_path, creates_key=is_new), abandons_data)
     if is_new:
         source_path.replace(path)
         sync_directory(path.parent)

@@ -193,6 +193,13 @@ def _print_recovery(document: dict[str, object], report: "RecoveryReport", as_js
             "rotation, deletion, approval and catalog change, and then run `fedmerge member confirm`.",
             err=True,
         )
+    if report.unattributed_object_count:
+        typer.echo(
+            f"The disks have {report.unattributed_object_count} objects that the recovered state lacks, so a "
+            "later backup or the archive may exist. They stay until the next deletion or erasure while no "
+            "token is suspended.",
+            err=True,
+        )
     if names := report.suspended_operators:
         typer.echo(
             f"The operators {', '.join(names)} are suspended until the nodes have started with their commit "

@@ -9,6 +9,7 @@ from fedmerge.client.operator import OperatorClient
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.files import read_text_file, write_file_durably
 from fedmerge.protocol.archive_messages import (
+    ArchiveConfiguration,
     ArchiveDisabling,
     ArchiveSettings,
     ArchiveStatus,
@@ -57,8 +58,9 @@ class ArchiveClient:
     def __init__(self, client: OperatorClient) -> None:
         self._transport = client.transport
 
-    def configure_archive(self, settings: ArchiveSettings) -> None:
-        self._transport.send_request("configure_archive", settings)
+    def configure_archive(self, settings: ArchiveSettings, abandons_data: bool = False) -> None:
+        request = ArchiveConfiguration(**dict(settings), abandons_data=abandons_data or None)
+        self._transport.send_request("configure_archive", request)
 
     def disable_archive(self, abandons_data: bool = False) -> None:
         self._transport.send_request("disable_archive", ArchiveDisabling(abandons_data=abandons_data))

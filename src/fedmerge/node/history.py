@@ -120,11 +120,15 @@ class HistoryService:
 
     async def apply_tombstones(self) -> None:
         """Until cancelled, delete the replicas whose tombstones moved while this disk was absent."""
-        await repeat_step(self._restore_tombstones, _TOMBSTONE_INTERVAL_SECONDS)
 
-    async def _restore_tombstones(self) -> None:
+        async def restore_local_tombstones() -> None:
+            await self.restore_tombstones(await self._storage.list_unrecorded_ids())
+
+        await repeat_step(restore_local_tombstones, _TOMBSTONE_INTERVAL_SECONDS)
+
+    async def restore_tombstones(self, object_ids: set[str]) -> None:
+        """Write those of the unrecorded ``object_ids`` again that a page has."""
         repository, searched_ids = self._repository, {}
-        object_ids = await self._storage.list_unrecorded_ids()
         for name in await repository.list_federation_names() if object_ids else ():
             for page in await repository.history.list_pages(name):
                 if not object_ids <= self._searched_ids.get(page.object_id, set()):

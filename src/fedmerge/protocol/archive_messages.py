@@ -1,6 +1,6 @@
 """The JSON documents of the off-site archive."""
 
-from typing import Annotated, Self
+from typing import Annotated, Literal, Self
 
 from pydantic import AwareDatetime, Field, HttpUrl, StringConstraints, model_validator
 
@@ -34,6 +34,12 @@ class ArchiveSettings(StoredDocument):
         if self.url.startswith("s3:") != (self.s3 is not None):
             raise ValueError("s3 must be set exactly for an s3:// url")
         return self
+
+
+class ArchiveConfiguration(ArchiveSettings):
+    """Without ``abandons_data``, the request is refused if the archive has changes that the cluster lacks."""
+
+    abandons_data: Literal[True] | None = Field(default=None, exclude_if=lambda value: value is None)
 
 
 class ArchiveStatus(Schema):

@@ -11,6 +11,7 @@ from fedmerge.storage.holds import HoldExpirer, find_oldest_hold
 from fedmerge.storage.object_index import (
     OBJECT_PREFIX,
     ORPHAN_DELETION_KEY,
+    RECOVERY_HOLD_KEY,
     UNCOMMITTED_PREFIX,
     ObjectIndex,
     build_deletion,
@@ -91,6 +92,8 @@ class GarbageCollector:
         A peer's tombstone makes an orphan look like any deleted object, which a hold can keep.
         """
         orphan_ids = await self._find_orphans()
+        if orphan_ids and await self._store.get(RECOVERY_HOLD_KEY):
+            return False
         for object_id in orphan_ids:  # The tombstone deletes a replica that a restore brings back.
             await delete_uncommitted_object(self._store, UNCOMMITTED_PREFIX + object_id)
         await asyncio.to_thread(self._chunk_store.delete_objects, orphan_ids)
@@ -124,6 +127,8 @@ class GarbageCollector:
         """Age is measured on this node's monotonic clock, because clocks of different nodes may disagree."""
         now = time.monotonic()
         markers = (await self._store.list_prefix(UNCOMMITTED_PREFIX)).entries
+        if markers and (hold := await self._store.get(RECOVERY_HOLD_KEY)):
+            markers = tuple(entry for entry in markers if entry.revision > hold.revision)
         self._uncommitted_since = {
             entry.key: self._uncommitted_since.get(entry.key, now) for entry in markers
         }

@@ -33,6 +33,9 @@ OBJECT_PREFIX = "objects/"
 UNCOMMITTED_PREFIX = "uncommitted-objects/"
 # Each write of this key makes every node delete its orphans: objects whose records a restore has lost.
 ORPHAN_DELETION_KEY = "orphan-deletion"
+# Exists from an incomplete recovery until the operator has accepted its loss. Nodes keep orphans meanwhile,
+# and the objects that were uncommitted then: the lost commits can have published them.
+RECOVERY_HOLD_KEY = "recovery-hold"
 _TOMBSTONE = b"deleted"
 _SHARD_MARKER_PREFIX = "object-shards/"
 _SHARD_NAME_LENGTH = 2

@@ -29,8 +29,9 @@ from fedmerge.rounds.recovery import continuation
 from fedmerge.rounds.recovery.continuation import Observation, RecoveryAction, UsedNumber
 from fedmerge.rounds.recovery.resending import allow_resending
 from fedmerge.rounds.recovery.suspension import Suspension, suspend_members
+from fedmerge.rounds.removal.cleanup import list_upload_ids
 from fedmerge.rounds.repository import Repository, Transaction
-from fedmerge.storage.object_index import ORPHAN_DELETION_KEY
+from fedmerge.storage.object_index import ORPHAN_DELETION_KEY, RECOVERY_HOLD_KEY, UNCOMMITTED_PREFIX, ObjectIndex
 
 
 class FederationLoss(NamedTuple):
@@ -57,6 +58,7 @@ class RecoveryReport(NamedTuple):
     federations_without_tokens: list[str]
     suspended_operators: list[str]
     lost_federations: list[str]
+    unattributed_object_count: int
     federations: list[FederationLoss]
 
 
@@ -99,6 +101,9 @@ async def recover_metadata(
         await number_file.add_numbers(
             {item.id: UsedNumber(item.get_epoch(), time.time()) for item in federations}
         )
+    if not plan.is_complete and any(item.suspended_members for item in federations):
+        await loader.commit_writes([Put(RECOVERY_HOLD_KEY, b"%d" % epoch.number)])
+    unattributed_count = await _count_unattributed_objects(repository, plan)
     await supersede_logs(config, plan, epoch.number)
     unreached_nodes = UnreachedNodes(names=plan.list_unreached_names())
     await loader.finish_loading(
@@ -123,8 +128,18 @@ async def recover_metadata(
         federations_without_tokens=[item.public_name for item in federations if item.suspended_members],
         suspended_operators=suspended_operators,
         lost_federations=sorted({logged[federation_id] for federation_id in lost_ids}),
+        unattributed_object_count=unattributed_count,
         federations=losses,
     )
+
+
+async def _count_unattributed_objects(repository: Repository, plan: RecoveryPlan) -> int:
+    """Count the objects on the nodes' disks that no recovered record names."""
+    object_ids = {name.partition(".")[0] for report in plan.reports.values() for name in report.replica_names}
+    markers = (await repository.store.list_prefix(UNCOMMITTED_PREFIX)).entries
+    object_ids -= {marker.key.removeprefix(UNCOMMITTED_PREFIX) for marker in markers}
+    await (object_index := ObjectIndex(repository.store)).refresh()
+    return len(object_index.select_unrecorded_ids(object_ids - await list_upload_ids(repository)))
 
 
 def _create_epoch(plan: RecoveryPlan) -> Epoch:

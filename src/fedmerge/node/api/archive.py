@@ -11,10 +11,11 @@ from fedmerge.membership.features import require_upgraded
 from fedmerge.metadata.snapshots import EPOCH_KEY
 from fedmerge.metadata.store import Guard
 from fedmerge.node.api.call import Call
-from fedmerge.node.archive.log_shipping import ArchiveAheadError
+from fedmerge.node.archive.succession import check_succession, read_current_state
 from fedmerge.node.archive.verification import verify_page
 from fedmerge.node.context import NodeContext
 from fedmerge.protocol.archive_messages import (
+    ArchiveConfiguration,
     ArchiveDisabling,
     ArchiveSettings,
     ArchiveStatus,
@@ -28,14 +29,17 @@ _NO_CHUNKS = ChunkListing(frozenset())
 
 
 async def configure_archive(call: Call) -> None:
-    settings, node = await call.read_document(ArchiveSettings), call.node
+    request, node = await call.read_document(ArchiveConfiguration), call.node
+    settings = ArchiveSettings(**{name: getattr(request, name) for name in ArchiveSettings.model_fields})
     await node.membership.refresh()
     require_upgraded(node.membership.list_nodes(), "an archive")  # Before the archive is claimed.
     new_id = hashlib.sha256(repr(call.request_id).encode()).hexdigest()[:32]  # The same in every attempt.
     with closing(Archive(settings)) as archive:
         try:
-            identity, copied = await _claim_archive(node, archive, new_id), _NO_CHUNKS
-            current = await node.repository.read_record(ARCHIVE_KEY)
+            identity, abandoned_number = await _check_archive(node, archive, new_id, request)
+            current, copied = await node.repository.read_record(ARCHIVE_KEY), _NO_CHUNKS
+            if not request.abandons_data:
+                await archive.write_identity(identity)
             if current and current.archive_id == identity.archive_id and _is_moved(current, settings):
                 copied = await archive.list_chunks()
         except (UnavailableError, IntegrityError) as error:
@@ -50,11 +54,20 @@ async def configure_archive(call: Call) -> None:
             transaction.include_operations([await _require_unneeded(node, previous, copied)], [])
         if previous is None or previous.identity != identity or _is_moved(previous, settings):
             transaction.delete_record(PROGRESS_KEY)
-        record = ArchiveRecord(settings=settings, identity=identity, configured_at=transaction.now)
+        record = ArchiveRecord(
+            settings=settings,
+            identity=identity,
+            configured_at=transaction.now,
+            abandoned_epoch_number=abandoned_number,
+        )
         transaction.put_record(ARCHIVE_KEY, record)
-        transaction.add_audit_entry("archive_configured", None, url=settings.url)
+        transaction.add_audit_entry("archive_configured", None, url=settings.url, **details)
 
+    details = {"abandons_data": True} if request.abandons_data else {}
     await call.run_command(write_record)
+    if request.abandons_data:  # Only now has a second admin agreed, if the cluster requires one.
+        with closing(Archive(settings)) as archive:
+            await archive.write_identity(identity)
 
 
 def _is_moved(record: ArchiveRecord, settings: ArchiveSettings) -> bool:
@@ -62,25 +75,28 @@ def _is_moved(record: ArchiveRecord, settings: ArchiveSettings) -> bool:
     return record.settings.location != settings.location
 
 
-async def _claim_archive(node: NodeContext, archive: Archive, new_id: str) -> Identity:
-    """Write the identity with this cluster's epoch, which stops any earlier cluster's writes."""
+async def _check_archive(
+    node: NodeContext, archive: Archive, new_id: str, request: ArchiveConfiguration
+) -> tuple[Identity, int | None]:
+    """Return the identity with this cluster's epoch, and the number of the epoch that ``request`` gives up.
+
+    Writing that identity stops any other cluster's writes.
+    """
     await archive.prepare_location()
-    identity, chain = await _find_identity(archive), await segments.list_chain(archive)
-    await node.repository.store.get_confirmed(EPOCH_KEY.path)
-    listing = await node.repository.store.list_prefix(EPOCH_KEY.path)
-    if (epoch := await node.repository.read_record(EPOCH_KEY)) is None:
+    identity, latest = await _find_identity(archive), await segments.find_latest_segment(archive)
+    state = await read_current_state(node.repository.store)
+    if (epoch := state.get_record(EPOCH_KEY)) is None:
         raise UnavailableError("commit_log_unavailable", "No node has started its commit log yet.")
     if identity and identity.epoch.cluster_id != epoch.cluster_id:
         message = f"{archive.settings.url} is the archive of another cluster. Choose an empty one."
         raise ConflictError("archive_in_use", message)
-    if chain and chain[-1].position > (epoch.number, listing.revision):
-        raise ArchiveAheadError(archive.settings.url)
+    abandoned_number = latest.epoch_number if latest and request.abandons_data else None
+    await check_succession(archive, latest, state, abandoned_number)
     identity = Identity(archive_id=identity.archive_id if identity else new_id, epoch=epoch)
     previous = await node.repository.read_record(ARCHIVE_KEY)
     if previous and previous.archive_id != identity.archive_id:
         await _require_unneeded(node, previous)  # The directory can be its empty mount point.
-    await archive.write_identity(identity)
-    return identity
+    return identity, abandoned_number
 
 
 async def _find_identity(archive: Archive) -> Identity | None:

@@ -14,9 +14,10 @@ from fedmerge.concurrency import TaskSet, repeat_step
 from fedmerge.errors import FedmergeError
 from fedmerge.metadata.snapshots import EPOCH_KEY, Epoch
 from fedmerge.metadata.store import Entry, KeyUnchanged, MetadataStore, Put
-from fedmerge.node.archive.log_shipping import ArchiveAheadError, LogShipper
+from fedmerge.node.archive.log_shipping import LogShipper
 from fedmerge.node.archive.object_sync import ObjectSynchronizer
 from fedmerge.node.archive.offloading import Offloader
+from fedmerge.node.archive.succession import ArchiveAheadError
 from fedmerge.node.context import NodeContext
 
 logger = logging.getLogger(__name__)
@@ -72,7 +73,13 @@ class _Archiver:
             node, store, archive, record.identity, guard, complete_until, erased_revision
         )
         self._shipper = LogShipper(
-            store, archive, record, epoch.number, self._get_time, objects.copy_referenced_objects
+            store,
+            archive,
+            record,
+            epoch.number,
+            self._get_time,
+            objects.copy_referenced_objects,
+            node.commit_log.wait_until_logged,
         )
         self._shipper.shipped_until = complete_until
         self._offloader = Offloader(node, objects.object_index, record.archive_id, guard)
@@ -82,20 +89,25 @@ class _Archiver:
     async def run_loops(self) -> None:
         steps = (
             self._shipper.ship_changes,
+            self._shipper.delete_superseded_files,
             partial(self._objects.synchronize_objects, self._shipper),
             self._offloader.recall_objects,
-            self._offloader.offload_objects,
+            self._offload_objects,
         )
         async with asyncio.TaskGroup() as group:
             for step in steps:
                 group.create_task(self._repeat_and_record(step))
             group.create_task(repeat_step(self._report_progress, _POLL_INTERVAL_SECONDS))
 
+    async def _offload_objects(self) -> None:
+        if self._shipper.is_successor:
+            await self._offloader.offload_objects()
+
     async def _repeat_and_record(self, step: Callable[[], Awaitable[None]]) -> None:
         async def run_step() -> None:
             try:
                 await step()
-            except ArchiveAheadError as error:  # An older copy has replaced the store's files.
+            except ArchiveAheadError as error:
                 logger.error("%s Archiving is paused", error.message)
                 value = ARCHIVE_KEY.encode_record(self._record.mark_paused(self._get_time()))
                 await self._store.commit([self._guard], [Put(ARCHIVE_KEY.path, value)])

@@ -1,4 +1,8 @@
-"""Makes the archive's objects equal to the recorded ones: it copies the new and deletes the deleted."""
+"""Copies the recorded objects to the archive, and deletes those that have a tombstone.
+
+An object without a record stays, because a restore can have lost that record. Only an erasure deletes it: it
+may be a copy of the erased data.
+"""
 
 import math
 import time
@@ -7,11 +11,13 @@ from collections.abc import Iterable
 from contextlib import suppress
 from itertools import groupby
 
-from fedmerge.archive.files import OBJECT_DIRECTORY, Archive, Identity
+from fedmerge.archive import segments
+from fedmerge.archive.files import OBJECT_DIRECTORY, Archive, Identity, is_object_id
 from fedmerge.concurrency import run_for_each
 from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
 from fedmerge.metadata.store import Entry, Guard, MetadataStore
 from fedmerge.node.archive.log_shipping import LogShipper
+from fedmerge.node.archive.succession import ArchiveAheadError
 from fedmerge.node.context import NodeContext
 from fedmerge.rounds.configuration_files import find_configuration_object_id
 from fedmerge.rounds.keys import DELETION_PREFIX
@@ -22,6 +28,7 @@ from fedmerge.storage.records import StoredObject
 
 _LISTING_INTERVAL_SECONDS = 600.0
 _BATCH_SECONDS = 10.0  # After this, erasures go before the remaining objects.
+_DELETION_RETRY_SECONDS = 5.0
 _OBJECT_CONCURRENCY = 4
 
 
@@ -55,6 +62,10 @@ class ObjectSynchronizer:
         self._refresh_time = complete_until
         self._failure_counts: Counter[str] = Counter()
         self._listing_time = -math.inf
+        self._snapshot_revision = erased_revision  # A snapshot has followed the erasures up to it.
+        self._searched_ids: set[str] = set()  # Unrecorded objects that have no tombstone in a history page.
+        self._deletion_error: FedmergeError | None = None
+        self._deletion_retry_time = -math.inf
 
     @property
     def complete_until(self) -> float:
@@ -67,11 +78,21 @@ class ObjectSynchronizer:
         return [entry.stored_object for entry in entries]
 
     async def synchronize_objects(self, shipper: LogShipper) -> None:
-        try:
-            await self._apply_deletions(shipper)
-        finally:  # The status must count the pending objects during an outage too.
-            await self._find_pending_objects()
-        await self._copy_pending_objects()
+        """A failed deletion delays no copy, and is raised after them."""
+        if time.monotonic() >= self._deletion_retry_time:
+            try:
+                await self._apply_deletions(shipper)
+                self._deletion_error = None
+            except ArchiveAheadError:
+                raise
+            except FedmergeError as error:
+                self._deletion_error = error
+                self._deletion_retry_time = time.monotonic() + _DELETION_RETRY_SECONDS
+        await self._find_pending_objects()  # The status must count them during an outage too.
+        if shipper.is_successor:
+            await self._copy_pending_objects()
+        if self._deletion_error:
+            raise self._deletion_error.with_traceback(None)
 
     async def copy_referenced_objects(self, entries: Iterable[Entry]) -> None:
         """Copy the configuration files that ``entries`` name, so that those precede their records.
@@ -138,20 +159,59 @@ class ObjectSynchronizer:
 
     async def _apply_deletions(self, shipper: LogShipper) -> None:
         deletions = await self._store.list_prefix(DELETION_PREFIX, after_revision=self.erased_revision)
-        is_erasure = any(Deletion.decode_stored(e.value).state == "collecting" for e in deletions.entries)
-        if is_erasure or time.monotonic() >= self._listing_time + _LISTING_INTERVAL_SECONDS:
-            await shipper.ship_changes()  # It raises if the archive has later metadata.
+        erasure_revision = max(
+            (e.revision for e in deletions.entries if Deletion.decode_stored(e.value).state == "collecting"),
+            default=0,
+        )
+        is_new_erasure = erasure_revision > self._snapshot_revision
+        if is_new_erasure or time.monotonic() >= self._listing_time + _LISTING_INTERVAL_SECONDS:
+            await shipper.ship_changes(is_new_erasure)  # It raises if the archive has later metadata.
             await self._list_present_objects()
-        present_ids = self._present_ids.copy()
-        await self.object_index.refresh()
-        deleted_ids = present_ids - self.object_index.entries.keys() - self.object_index.offloaded.keys()
-        if deleted_ids or is_erasure:
-            await shipper.ship_changes(is_erasure)  # The archived metadata must not name a deleted object.
-            await run_for_each(self._archive.delete_object, deleted_ids, _OBJECT_CONCURRENCY)
-            await self._archive.check_identity(self._identity)  # An unmounted directory appears empty.
-            self._present_ids -= deleted_ids
-        if is_erasure:
+            self._snapshot_revision = max(self._snapshot_revision, erasure_revision)
+        present_ids, index = self._present_ids.copy(), self.object_index
+        if erasure_revision:  # The refresh must include the record of each listed object.
+            await self._store.get_confirmed(DELETION_PREFIX)
+        await index.refresh()
+        deleted_ids = present_ids & index.tombstone_revisions.keys()
+        unrecorded_ids = index.select_unrecorded_ids(present_ids)
+        if erasure_revision:
+            deleted_ids |= unrecorded_ids
+        if deleted_ids:
+            await shipper.ship_changes()  # The archived metadata must not name a deleted object.
+            await self._delete_objects(deleted_ids)
+        if erasure_revision:
+            await shipper.delete_superseded_files()
+            await self._erase_old_versions()
             self.erased_revision = deletions.revision
+        elif unrecorded_ids - self._searched_ids:
+            await self._node.history.restore_tombstones(unrecorded_ids)
+            self._searched_ids = unrecorded_ids
+
+    async def _delete_objects(self, object_ids: set[str]) -> None:
+        """Raise the first error after all attempts."""
+        deleted_ids, errors = set(), []
+
+        async def delete_object(object_id: str) -> None:
+            try:
+                await self._archive.delete_object(object_id)
+                deleted_ids.add(object_id)
+            except UnavailableError as error:
+                errors.append(error)
+                await self._archive.check_identity(self._identity)  # An outage ends the attempts.
+
+        await run_for_each(delete_object, object_ids, _OBJECT_CONCURRENCY)
+        await self._archive.check_identity(self._identity)  # An unmounted directory appears empty.
+        self._present_ids -= deleted_ids
+        if errors:
+            raise errors[0]
+
+    async def _erase_old_versions(self) -> None:
+        """An old version of a recorded object stays, because it can be the only copy after a mistake."""
+        kept_ids = self.object_index.entries.keys() | self.object_index.offloaded.keys()
+        await segments.erase_old_versions(self._archive)
+        await self._archive.erase_old_versions(
+            OBJECT_DIRECTORY, lambda name: is_object_id(name) and name not in kept_ids
+        )
 
     async def _list_present_objects(self) -> None:
         """Find what a paused node wrote after a deletion, and which archived objects are absent.
@@ -160,7 +220,7 @@ class ObjectSynchronizer:
         """
         await self.object_index.refresh()
         chunk_counts = self.object_index.count_archived_chunks(self._archive_id)
-        listed_ids = set(await self._archive.list_directory(OBJECT_DIRECTORY))
+        listed_ids = await self._archive.list_object_ids()
         absent_ids = chunk_counts.keys() - listed_ids
         if not self._refresh_time:
             listing = await self._archive.list_chunks()

@@ -64,6 +64,10 @@ async def _verify_metadata(node: NodeContext, archive: Archive, record: ArchiveR
         return [] if not record.is_paused else [f"The archive {record.settings.url} has no snapshot."]
     try:
         problem = (await segments.read_metadata(archive))[1]
+        for snapshot in (await segments.list_chain(archive))[:1]:
+            for name in snapshot.file_names:
+                with suppress(NotFoundError):  # The archiver notices that itself.
+                    await archive.read_file(name)
     except (IntegrityError, NotFoundError) as error:
         problem = error.message
     if problem:

@@ -66,10 +66,10 @@ class CommitLogService:
         await cancel_tasks(self._tasks)
         await self._follower.close()
 
-    async def wait_until_logged(self) -> None:
-        """Return once enough nodes have logged every record that this node has read or written."""
-        if self._store.observed_revision > self._confirmed_revision:
-            await self._batcher.submit_request(self._store.observed_revision)
+    async def wait_until_logged(self, min_revision: int = 0) -> None:
+        """Return once enough nodes have logged ``min_revision``, and each record that this node has seen."""
+        if (revision := max(min_revision, self._store.observed_revision)) > self._confirmed_revision:
+            await self._batcher.submit_request(revision)
 
     async def _poll_changes(self) -> None:
         try:
@@ -90,7 +90,7 @@ class CommitLogService:
     async def _replicate_revisions(self, revisions: Sequence[int]) -> None:
         if max(revisions) <= self._confirmed_revision:
             return
-        revision = self._store.observed_revision
+        revision = max(self._store.observed_revision, *revisions)
         if self._config.metadata.backend == "etcd" and self._get_required_count() == 1:
             await self._membership.refresh()  # A second node may have started since the last refresh.
         self._preferred_names = await self._collect_acknowledgements(revision, self._get_required_count())

@@ -21,6 +21,7 @@ from fedmerge.node.monitoring.service import monitor_cluster
 from fedmerge.node.voters import maintain_voters
 from fedmerge.rounds import replays
 from fedmerge.rounds.merge_requests import read_version_request
+from fedmerge.rounds.recovery.continuation import release_recovery_hold
 from fedmerge.rounds.removal import cleanup, purging
 from fedmerge.rounds.versions import read_merged_version
 from fedmerge.storage.shared_tensors import read_model_offsets
@@ -53,7 +54,8 @@ async def coordinate_cluster(node: NodeContext, activities: Activities, resign_l
         names = await repository.list_federation_names()
         # Concurrent reads share one request to the store.
         await run_for_each(partial(cleanup.clean_up_federation, repository), names, _CLEANUP_CONCURRENCY)
-        await cleanup.delete_expired_models(repository)
+        if await release_recovery_hold(repository):
+            await cleanup.delete_expired_models(repository)
 
     async def migrate_data() -> None:
         await run_migrations(node)

@@ -13,12 +13,15 @@ from typing import Literal, NamedTuple, get_args
 
 from fedmerge.errors import ConflictError
 from fedmerge.metadata.keys import AUDIT_PREFIX
+from fedmerge.metadata.store import Delete
 from fedmerge.protocol.operator_messages import AuditEntry, Rollback
 from fedmerge.rounds import lifecycle
 from fedmerge.rounds.administration.current_round import cancel_round
 from fedmerge.rounds.administration.rollback import roll_back
+from fedmerge.rounds.keys import FEDERATION_PREFIX
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Repository, Transaction
+from fedmerge.storage.object_index import RECOVERY_HOLD_KEY
 
 RecoveryAction = Literal["metadata_restored", "quorum_forced"]
 
@@ -42,6 +45,16 @@ class UsedNumber(NamedTuple):
 async def has_lost_metadata(repository: Repository) -> bool:
     entries = await repository.list_records(AUDIT_PREFIX, AuditEntry)
     return any(entry.action in get_args(RecoveryAction) for entry in entries.values())
+
+
+async def release_recovery_hold(repository: Repository) -> bool:
+    """End the hold once no federation has suspended members. Return whether none is in effect."""
+    if await repository.store.get(RECOVERY_HOLD_KEY):
+        federations = (await repository.list_records(FEDERATION_PREFIX, Federation)).values()
+        if any(item.suspended_members and not item.is_deleted for item in federations):
+            return False
+        await repository.store.commit([], [Delete(RECOVERY_HOLD_KEY)])
+    return True
 
 
 async def skip_lost_versions(

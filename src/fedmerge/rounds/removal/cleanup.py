@@ -14,7 +14,8 @@ STAGED_MODEL_LIFETIME_SECONDS = 86400
 
 
 async def clean_up_federation(repository: Repository, name: str) -> None:
-    if (federation := await repository.find_federation(name)) is None:
+    """Suspended members mean that a recovery may have lost the commits that made this data necessary."""
+    if (federation := await repository.find_federation(name)) is None or federation.suspended_members:
         return
     await apply_retention(repository, name)
     federation = await repository.read_federation(name)
