@@ -157,12 +157,15 @@ def test_each_deletion_takes_effect_only_when_a_second_admin_repeats_it(cluster,
     federation.publish_round()
     federation.publish_round(5)
     second.remove_member("c")
-    ArchiveClient(second).configure_archive(
-        ArchiveSettings(url=(tmp_path / "archive").as_uri(), key="ab" * 32)
-    )
+    settings = ArchiveSettings(url=(tmp_path / "archive").as_uri(), key="ab" * 32)
+    ArchiveClient(second).configure_archive(settings)
     run_json_command("operator", "second-admin", "required", "--config", tmp_path / "ana.toml")
     actions = {
         "add_operator": ("operator_added", lambda admin: add_operator(admin, "bo", "auditor", tmp_path)),
+        "configure_archive": (
+            "archive_configured",
+            lambda admin: ArchiveClient(admin).configure_archive(settings, abandons_data=True),
+        ),
         "disable_archive": ("archive_disabled", lambda admin: ArchiveClient(admin).disable_archive()),
         "prune_inputs": ("inputs_pruned", lambda admin: admin.prune_inputs(1)),
         "change_federation": ("retention_changed", lambda admin: admin.change_retention(keep_inputs=5)),
