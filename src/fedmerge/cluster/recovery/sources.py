@@ -138,7 +138,8 @@ def _assess_logs(source: Source, sources: Sequence[Source]) -> Selection:
         other.kind == "archive" and other.state.epoch.number not in epoch.list_lossless_numbers()
         for other in sources
     )
-    has_logs = is_upgraded(node for node in members.values() if not node.is_restored)
+    # A node of a release without a log confirms commits that no log has.
+    has_logs = is_upgraded(members[name] for name in missing_logs if not members[name].is_restored)
     if discarded or may_be_trial or not has_logs or (is_ahead and selection.is_complete) or not members:
         return Selection(source, discarded, frozenset(members), 0)
     return selection
