@@ -7,6 +7,7 @@ from fedmerge.node.commit_log.peers import get_log_directory
 from fedmerge.storage.settings import StorageSettings
 from tests.archive.support import (
     create_arguments,
+    destroy_all_disks,
     list_files,
     open_backend,
     run_archive_command,
@@ -14,7 +15,7 @@ from tests.archive.support import (
     wait_until_archived,
 )
 from tests.end_to_end.test_deletion import list_stored_ids
-from tests.support.commands import assert_command_fails
+from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.federations import start_federation
 from tests.support.restores import (
     delete_commit_logs,
@@ -96,6 +97,16 @@ def test_nodes_keep_what_an_outdated_backup_lacks_until_the_members_are_confirme
     operator.confirm_members()
     wait_until(lambda: operator.list_deletions()[0].state == "complete", "the deletion")
     wait_until(lambda: not list_stored_ids(cluster), "the cancelled round's upload to be deleted")
+
+
+def test_lost_upload_of_the_cancelled_round_leaves_a_suspended_cluster_healthy(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3)
+    federation.clients["member-00"].upload(federation.create_update(0))
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    destroy_all_disks(cluster)
+    restore_backup(cluster, tmp_path / "backup")
+    run_json_command("cluster", "nodes", "--wait", "--config", cluster.operator_config_path)
 
 
 def test_failed_deletion_stops_no_copy_and_foreign_entries_stay(directory_url, start_cluster, tmp_path):

@@ -44,6 +44,18 @@ class LostFileFinder:
             last_round = (await read_version(repository, name, usable_number)).manifest.round
             uploads = await repository.list_records(FederationKeys(name).upload_prefix, Upload)
             object_ids.update(upload.upload_id for upload in uploads.values() if upload.round > last_round)
+        await self._mark_lost_chunks(object_ids)
+
+    async def declare_lost_uploads(self) -> None:
+        """Mark the lost uploads of the current round, which keep their records until it is cleaned up."""
+        federation = self._federation
+        uploads = await self._repository.list_records(FederationKeys(federation.name).upload_prefix, Upload)
+        await self._mark_lost_chunks(
+            {upload.upload_id for upload in uploads.values() if upload.round == federation.round.number}
+        )
+
+    async def _mark_lost_chunks(self, object_ids: set[str]) -> None:
+        repository = self._repository
         for object_id, record in (await read_object_records(repository, object_ids)).items():
             if lost := tuple(index for index in range(len(record.chunks)) if self._is_lost(record, index)):
                 changes = {"missing_indices": lost, "is_declared_lost": True}

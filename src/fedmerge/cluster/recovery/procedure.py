@@ -31,7 +31,12 @@ from fedmerge.rounds.recovery.resending import allow_resending
 from fedmerge.rounds.recovery.suspension import Suspension, suspend_members
 from fedmerge.rounds.removal.cleanup import list_upload_ids
 from fedmerge.rounds.repository import Repository, Transaction
-from fedmerge.storage.object_index import ORPHAN_DELETION_KEY, RECOVERY_HOLD_KEY, UNCOMMITTED_PREFIX, ObjectIndex
+from fedmerge.storage.object_index import (
+    ORPHAN_DELETION_KEY,
+    RECOVERY_HOLD_KEY,
+    UNCOMMITTED_PREFIX,
+    ObjectIndex,
+)
 
 
 class FederationLoss(NamedTuple):
@@ -189,6 +194,7 @@ async def _recover_federation(
         if item.id == federation.id
     ]
     if not plan.is_complete:
+        await finder.declare_lost_uploads()
         if not observations:
             await continuation.check_clock(repository, federation)
         if plan.snapshot.time:
