@@ -34,10 +34,11 @@ A log counts if it is in the selected state's epoch, or if that state shows that
 - no log is in that epoch, because other machines can have served under the same names;
 - a node has a release without a log, which confirms commits that no log has;
 - the backup or the archive has a command or a version that every log lacks;
+- the archive that the state names has later changes, although the command was not given it;
 - an incomplete recovery lies between the archive and the logs, which may be those of a trial restore.
 
 A survivor's etcd is exempt from the third rule: after a crash under load it is often ahead by an unconfirmed commit.
 
 ## Not done
 
-An outdated image of a disk still looks current to a recovery that gets no later backup or archive. Nothing on it shows its age.
+An outdated image of a disk still looks current to a recovery that has no later backup, and reaches no later archive. Nothing on it shows its age.

@@ -1,9 +1,9 @@
 """A cluster deletes nothing, in the archive or on its disks, because its metadata does not know it."""
 
-import shutil
 import time
 
-from fedmerge.node.commit_log.peers import get_log_directory
+import pytest
+
 from fedmerge.storage.settings import StorageSettings
 from tests.archive.support import (
     create_arguments,
@@ -21,6 +21,7 @@ from tests.support.restores import (
     delete_commit_logs,
     delete_etcd_data,
     restore_backup,
+    revert_commit_logs,
     run_cluster_command,
     wait_until_logged,
 )
@@ -42,15 +43,17 @@ def test_forced_quorum_on_an_outdated_survivor_leaves_the_archive_unchanged(
     backend = open_backend(cluster, directory_url)
     names = set(list_files(backend))
 
-    assert not run_cluster_command(cluster, "force-quorum")["is_complete"]
+    report = run_cluster_command(cluster, "force-quorum")
+    assert (report["is_complete"], report["has_later_archive"]) == (False, True)
     cluster.restart(*cluster.nodes)
     assert "paused" in wait_for_archive_error(cluster)
     assert_command_fails("archive_in_use", "(1 to 1)", *create_arguments(cluster, "configure", directory_url))
     assert set(list_files(backend)) == names
 
 
+@pytest.mark.parametrize("is_mounted", [True, False])
 def test_complete_recovery_resumes_archiving_only_if_it_continues_the_archive(
-    directory_url, start_cluster, tmp_path
+    directory_url, start_cluster, tmp_path, is_mounted
 ):
     cluster = start_cluster(node_count=2)
     federation = start_federation(cluster, tmp_path, 3)
@@ -59,21 +62,16 @@ def test_complete_recovery_resumes_archiving_only_if_it_continues_the_archive(
     assert restore_backup(cluster)["is_complete"]
     wait_until_archived(cluster)
 
-    directories = [get_log_directory(node.config).parent for node in cluster.nodes.values()]
-    cluster.kill(*cluster.nodes)
-    for index, directory in enumerate(directories):  # A renamed log stays original, as a disk image does.
-        directory.rename(tmp_path / f"image-{index}")
-    cluster.restart(*cluster.nodes)
-    federation.run_round()
-    wait_until_archived(cluster)
-    cluster.kill(*cluster.nodes)
-    for index, directory in enumerate(directories):
-        shutil.rmtree(directory)
-        (tmp_path / f"image-{index}").rename(directory)
-    backend = open_backend(cluster, directory_url)
+    with revert_commit_logs(cluster, tmp_path):
+        federation.run_round()
+        wait_until_archived(cluster)
+    backend, directory = open_backend(cluster, directory_url), tmp_path / "off site"
     names = set(list_files(backend))
-    restore_backup(cluster)
-    assert "paused" in wait_for_archive_error(cluster)
+    moved_directory = directory.rename(directory if is_mounted else tmp_path / "unmounted")
+    report = restore_backup(cluster)
+    moved_directory.rename(directory)
+    assert not is_mounted or (report["is_complete"], report["has_later_archive"]) == (False, True)
+    wait_until(lambda: "paused" in wait_for_archive_error(cluster), "the pause")
     assert set(list_files(backend)) == names
 
 

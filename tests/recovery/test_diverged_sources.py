@@ -13,6 +13,7 @@ from tests.support.restores import (
     delete_etcd_data,
     delete_metadata,
     restore_backup,
+    revert_commit_logs,
     run_cluster_command,
     start_metadata_only,
     wait_until_logged,
@@ -85,3 +86,26 @@ def test_log_proves_nothing_after_its_node_has_run_a_release_without_a_log(start
     assert restore_backup(cluster)["missing_logs"] == ["node-2"]
     wait_until_logged(cluster, "tokens_suspended")
     assert_refused(federation.clients["member-00"], code="token_suspended")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing on an image of a disk shows its age.")
+def test_logs_from_outdated_disk_images_prove_nothing_without_an_archive(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3)
+    with revert_commit_logs(cluster, tmp_path):
+        federation.operator.rotate_token("member-00", tmp_path / "new")
+    delete_metadata(cluster)
+    assert not run_cluster_command(cluster, "restore")["is_complete"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A restore waits a fixed time for the voters.")
+def test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    federation = start_federation(cluster, tmp_path, 3)
+    wait_until_logged(cluster, federation.name)
+    cluster.kill("node-1")
+    version = federation.run_round()
+    delete_commit_logs(cluster, "node-2")
+    restore_backup(cluster, names=("node-1", "node-2"))
+    cluster.restart("node-3")
+    assert version.number in [item.version for item in federation.operator.list_versions()]

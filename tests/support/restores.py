@@ -2,6 +2,7 @@
 
 import shutil
 import socket
+from contextlib import contextmanager
 
 import pytest
 
@@ -38,6 +39,21 @@ def delete_commit_logs(cluster, *names):
     cluster.kill(*(names or cluster.nodes))
     for name in names or cluster.nodes:
         shutil.rmtree(get_log_directory(cluster.nodes[name].config), ignore_errors=True)
+
+
+@contextmanager
+def revert_commit_logs(cluster, directory):
+    """At the exit, kill the nodes and put back the logs of the entry, which stay original as in an image."""
+    paths = {name: get_log_directory(node.config).parent for name, node in cluster.nodes.items()}
+    cluster.kill(*cluster.nodes)
+    for name, path in paths.items():
+        path.rename(directory / f"image-{name}")
+    cluster.restart(*cluster.nodes)
+    yield
+    cluster.kill(*cluster.nodes)
+    for name, path in paths.items():
+        shutil.rmtree(path)
+        (directory / f"image-{name}").rename(path)
 
 
 def is_listening(node):

@@ -193,6 +193,12 @@ def _print_recovery(document: dict[str, object], report: "RecoveryReport", as_js
             "rotation, deletion, approval and catalog change, and then run `fedmerge member confirm`.",
             err=True,
         )
+    if report.has_later_archive:
+        typer.echo(
+            "The archive has later changes, and archiving is paused. To keep them, restore again with "
+            "`--from-archive URL --continue-from archive`.",
+            err=True,
+        )
     if report.unattributed_object_count:
         typer.echo(
             f"The disks have {report.unattributed_object_count} objects that the recovered state lacks, so a "

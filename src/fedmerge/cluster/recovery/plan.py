@@ -9,6 +9,7 @@ from datetime import UTC, datetime
 
 from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.cluster.recovery.collection import LogCollector
+from fedmerge.cluster.recovery.later_archive import has_later_archive
 from fedmerge.cluster.recovery.sources import Divergence, Selection, Source, SourceKind, select_source
 from fedmerge.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from fedmerge.membership.records import NODE_PREFIX, NodeRecord
@@ -41,7 +42,8 @@ class RecoveryRequest:
 class RecoveryPlan:
     """``snapshot`` is the state of ``selection``, and ``parent`` describes it for the next epoch.
 
-    ``reports`` and the ``logs`` of this cluster are by node name.
+    ``reports`` and the ``logs`` of this cluster are by node name. ``has_later_archive`` means that the
+    cluster's archive has changes that ``snapshot`` lacks.
     """
 
     snapshot: Snapshot
@@ -50,6 +52,7 @@ class RecoveryPlan:
     logs: Mapping[str, LogSummary]
     selection: Selection
     ignores_logs: bool
+    has_later_archive: bool
 
     @property
     def is_complete(self) -> bool:
@@ -114,6 +117,10 @@ async def plan_recovery(config: NodeConfig, request: RecoveryRequest) -> Recover
         source = selection.source
         snapshot = await collector.fetch_snapshot(source.node_name) if source.kind == "log" else request.base
     assert snapshot is not None
+    digest = source.state.digest or compute_digest(snapshot)
+    is_outdated = request.base_kind != "archive" and await has_later_archive(snapshot, digest)
+    if is_outdated and selection.is_complete:
+        selection = selection.reject_proof()
     if request.ignores_logs:  # The logs that it discards still end the suspension of the operators.
         original_names = {name for name, log in logs.items() if log.is_original}
         is_superseded = any(log.superseding_epoch > snapshot.epoch.number for log in logs.values())
@@ -125,10 +132,12 @@ async def plan_recovery(config: NodeConfig, request: RecoveryRequest) -> Recover
     parent = Ancestor(
         number=snapshot.epoch.number,
         revision=snapshot.revision,
-        digest=source.state.digest or compute_digest(snapshot),
+        digest=digest,
         is_complete=selection.is_complete and not request.ignores_logs,
     )
-    return RecoveryPlan(snapshot, parent, collector.reports, logs, selection, request.ignores_logs)
+    return RecoveryPlan(
+        snapshot, parent, collector.reports, logs, selection, request.ignores_logs, is_outdated
+    )
 
 
 def _describe_snapshot(config: NodeConfig, kind: SourceKind, snapshot: Snapshot) -> Source:

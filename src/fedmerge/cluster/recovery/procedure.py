@@ -64,6 +64,7 @@ class RecoveryReport(NamedTuple):
     suspended_operators: list[str]
     lost_federations: list[str]
     unattributed_object_count: int
+    has_later_archive: bool
     federations: list[FederationLoss]
 
 
@@ -134,6 +135,7 @@ async def recover_metadata(
         suspended_operators=suspended_operators,
         lost_federations=sorted({logged[federation_id] for federation_id in lost_ids}),
         unattributed_object_count=unattributed_count,
+        has_later_archive=plan.has_later_archive,
         federations=losses,
     )
 

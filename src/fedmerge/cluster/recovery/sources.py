@@ -72,6 +72,11 @@ class Selection:
     def is_complete(self) -> bool:
         return not self.discarded and len(self.missing_logs) < self.required_log_count
 
+    def reject_proof(self) -> "Selection":
+        """Return the selection in which no log counts, now or when its node starts."""
+        member_names = frozenset(node.name for node in self.source.nodes if node.is_member)
+        return Selection(self.source, self.discarded, member_names, 0)
+
 
 @dataclass(frozen=True)
 class Divergence:
@@ -141,5 +146,5 @@ def _assess_logs(source: Source, sources: Sequence[Source]) -> Selection:
     # A node of a release without a log confirms commits that no log has.
     has_logs = is_upgraded(members[name] for name in missing_logs if not members[name].is_restored)
     if discarded or may_be_trial or not has_logs or (is_ahead and selection.is_complete) or not members:
-        return Selection(source, discarded, frozenset(members), 0)
+        return selection.reject_proof()
     return selection

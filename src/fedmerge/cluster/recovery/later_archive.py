@@ -1,0 +1,38 @@
+"""Compares the recovered state with the cluster's archive, which outlasts outdated disks and images."""
+
+import asyncio
+import logging
+from contextlib import closing
+
+from fedmerge.archive import segments
+from fedmerge.archive.files import Archive
+from fedmerge.archive.records import ARCHIVE_KEY
+from fedmerge.errors import FedmergeError
+from fedmerge.metadata.snapshots import Snapshot
+from fedmerge.rounds.recovery.ancestry import compute_digest
+
+logger = logging.getLogger(__name__)
+
+_TIMEOUT_SECONDS = 60.0
+
+
+async def has_later_archive(snapshot: Snapshot, digest: str) -> bool:
+    """Whether the archive of ``snapshot``, whose content has ``digest``, is known to have a later state.
+
+    A recovery must work during an outage of the archive. The archiver checks again before it writes.
+    """
+    if (record := snapshot.get_record(ARCHIVE_KEY)) is None:
+        return False
+    try:
+        async with asyncio.timeout(_TIMEOUT_SECONDS):
+            with closing(Archive(record.settings)) as archive:
+                latest = await segments.find_latest_segment(archive)
+                if latest is None or latest.position <= snapshot.position:
+                    return False
+                archived, problem = await segments.read_metadata(archive)
+    except (FedmergeError, TimeoutError) as error:
+        logger.warning("The recovery cannot compare its state with the archive: %s", str(error) or "timeout")
+        return False
+    if archived.epoch.cluster_id != snapshot.epoch.cluster_id:
+        return False
+    return problem is not None or compute_digest(archived) != digest
