@@ -147,6 +147,9 @@ class ClassStatistics:
         offset = np.add(*totals) / sample_count
         covariance = np.add(*(s.products for s in samples)) / sample_count - np.outer(offset[:size], offset)
         variances = np.add(*(s.square_sums for s in samples)) / sample_count - np.square(offset)
+        # The float32 products of tiny features underflow, which can even make their variances negative.
+        is_constant = covariance.diagonal() < np.finfo(np.float32).tiny
+        covariance[is_constant] = covariance[:, np.flatnonzero(is_constant)] = 0
         mean = self._origin + offset
         return fit_feature_map(
             mean[:size], covariance[:, :size], mean[size:], variances[size:], covariance[:, size:], rank

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
@@ -35,6 +35,7 @@ from fedmerge.torch.member.optimizer_hooks import CorrectionSchedule, StepHooks
 from fedmerge.torch.member.rebasing import rebase_model
 from fedmerge.torch.member.running_statistics import recompute_statistics, repair_statistics
 from fedmerge.torch.member.spec_dtypes import use_spec_dtypes
+from fedmerge.torch.member.untrained_parameters import compute_checksums, reset_untrained_parameters
 from fedmerge.torch.model.inference import expand_logits, extract_logits
 from fedmerge.torch.model.losses import LossFunction
 from fedmerge.torch.model.modes import use_training_mode
@@ -93,6 +94,8 @@ class _Round:
     class_counts: Array | None = None
     log_prior: Tensor | None = None
     label_hook: LabelHook | None = None
+    start_checksums: dict[str, int] = field(default_factory=dict)
+    """Of the parameters that can hold the round momentum, before the training."""
 
 
 def _find_present_classes(logits: Tensor, targets: Tensor, row_counts: Array) -> Tensor:
@@ -165,10 +168,10 @@ class RoundTrainer:
         remove_label_hook(self.model)
         remove_logit_hooks(self.model)
         if source is None and spec.class_names is not None:  # The member's own initial rows have no class.
-            source = {
-                name: array[: spec.class_count] if name in spec.class_tensor_names else array
-                for name, array in copy_model_arrays(self.model).items()
-            }
+            source = arrays = dict(copy_model_arrays(self.model))
+            for name in spec.class_tensor_names:
+                leading_axes = (slice(None),) * spec.class_tensor_names.get_axis(name)
+                arrays[name] = arrays[name][(*leading_axes, slice(spec.class_count))]
         if source is not None:
             load_model(self.model, source, spec=spec)
         return self.map_classes(spec)
@@ -186,6 +189,7 @@ class RoundTrainer:
             catalog_prefix = (start.spec.class_names or ())[: len(array)]
             return arrange_rows(array, class_names or catalog_prefix, mapping.row_names)
 
+        has_momentum = True
         if start.mean_step is not None:
             momentum = float(start.mean_step.get(MOMENTUM_KEY, self.recipe.round_momentum))
             with unwrap_model(self.model) as root, use_training_mode(root), torch.no_grad():
@@ -196,6 +200,8 @@ class RoundTrainer:
         elif start.previous_model is not None and not is_extrapolating_merge(importance):
             previous_model = read_model_source(start.previous_model).apply_catalog(start.spec)
             extrapolate_model(self.model, previous_model, self.recipe.round_momentum, spec=start.spec)
+        else:
+            has_momentum = False
 
         number: Any = getattr(start.version, "number", start.version)
         corrections = {}
@@ -210,6 +216,8 @@ class RoundTrainer:
         # initial model lowers the accuracy of version 1; see journal/bugs/averaged-classifier-rows.md.
         freezes_rows = bool(number) and not can_fit_classifier(start.spec)
         self._round = _Round(start, mapping, corrections, schedule, freezes_rows, number == 1)
+        if has_momentum:
+            self._round.start_checksums = compute_checksums(self.model)
         if self.recipe.margin_warmup and start.spec.has_unit_rows and not number:
             self._round.cancelled_margin = None
         if mapping is not None and start.spec.head is not None:
@@ -332,6 +340,7 @@ class RoundTrainer:
             row_names = current.mapping.row_names if current.mapping else None
             read_arrays = partial(read_model_arrays, tensors=get_state_tensors(root), row_names=row_names)
             base = {} if start.model is None else read_arrays(start.model, spec=start.spec)
+            stack.enter_context(reset_untrained_parameters(root, current.start_checksums, base))
             # The cluster takes an omitted base_version for a mistake once version 2 exists.
             version, model, weights = 0 if start.version is None else start.version, start.model, None
             if base and newer is not None:

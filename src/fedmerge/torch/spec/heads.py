@@ -1,7 +1,7 @@
 """Finds a head that is not a plain linear layer: the trace proposes tensors, and a fit verifies them."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Literal
 
 from torch import Tensor, nn
@@ -51,10 +51,12 @@ def _list_head_operations(trace: Trace) -> list[Operation]:
     return []
 
 
-def _determines_logits(values: set[Value], trace: Trace) -> bool:
-    """A fit on two samples cannot detect another path to the logits, such as that of a routed expert."""
+def _determines_logits(constants: Iterable[Value], product: Operation, trace: Trace) -> bool:
+    """A fit on two samples cannot detect another path to the logits: a routed expert, or a second head."""
+    values = {*constants, *product.inputs}
     for operation in trace.operations:
-        if values.issuperset(operation.inputs):
+        is_other_product = operation.call.name in PRODUCTS and operation is not product
+        if values.issuperset(operation.inputs) and not is_other_product:
             values.update(operation.outputs)
     return trace.logits in values
 
@@ -62,7 +64,7 @@ def _determines_logits(values: set[Value], trace: Trace) -> bool:
 def _propose_heads(layout: ModelSpec, trace: Trace) -> Iterator[HeadSpec]:
     class_count, sources = math.prod(trace.logits.shape[1:]), _find_constant_values(trace)
     operations = _list_head_operations(trace)
-    if class_count < 2 or not operations or not _determines_logits({*sources, *operations[-1].inputs}, trace):
+    if class_count < 2 or not operations or not _determines_logits(sources, operations[-1], trace):
         return
 
     def list_shapes(selected: list[Operation]) -> dict[str, tuple[int, ...]]:
