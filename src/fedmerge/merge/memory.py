@@ -87,6 +87,7 @@ def estimate_shard_bytes(spec: ModelSpec, input_count: int) -> dict[str, int]:
         "summary": 7 * sample + summary + classes,
         "pool": 5 * block + summary + classes,
         "search": 2 * block + summary + _SKETCH_BYTES_PER_CLASS * spec.class_count,
+        "rivals": 10 * block + squares,
         "base": 3 * block,
         "fit": 14 * sample + squares + summary + classes,
         "block": 20 * block + squares,

@@ -18,6 +18,7 @@ from fedmerge.merge.api import OldBase, prepare_merge
 from fedmerge.merge.classifier import blocks
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.local_executor import run_task_graph
+from fedmerge.merge.retirement import ROW_SCALE
 from fedmerge.merge.rules import MergeRules
 from fedmerge.merge.sharding import fitting
 from fedmerge.node import capacity
@@ -170,7 +171,9 @@ def test_retired_and_new_classes_get_the_unsharded_rows(enable_sharding):
     federation, names = create_trained_federation(), tuple(create_class_names(CLASS_COUNT))
     spec = federation.spec.name_classes(names)
     spec = ModelSpec.model_validate(spec.model_dump() | {"retired_class_names": names[290:310]})
-    old_rows = {name: array[:-5] for name, array in federation.base.items()}
+    old_rows = {name: array[:-5].copy() for name, array in federation.base.items()}
+    mean_row = np.delete(old_rows["weight"], slice(295, 315), 0).mean(axis=0)
+    old_rows["weight"][295:315] = mean_row + ROW_SCALE * (old_rows["weight"][295:315] - mean_row)
     base = ModelArrays(old_rows, names[:-5], spec.class_tensor_names, names[295:315])
     updates = [
         Update(update.arrays | {CLASS_NAMES_KEY: encode_row_names(names)}, update.sample_count, 1)

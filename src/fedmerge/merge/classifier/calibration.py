@@ -1,5 +1,6 @@
 """Chooses the scale of the logits from the members' measurements of the base's confidence."""
 
+import math
 from collections.abc import Callable
 
 import numpy as np
@@ -66,6 +67,21 @@ def compute_sample_fraction(plan: MergePlan, weight_count: int) -> float:
     """Return samples / (samples + ``weight_count``). Near 0, the members' measurements are overfitted."""
     sample_count = sum(1 << 2 * get_size_class(summary.sample_count) for summary in plan.inputs)
     return sample_count / (sample_count + weight_count)
+
+
+def estimate_base_accuracy(inputs: AlignedInputs) -> float:
+    """Return the base's accuracy on the current inputs' samples, or NaN without a measurement.
+
+    The overconfidence tends to the error rate, and each doubling of the scale halves the difference.
+    """
+    accuracies, shares = [], []
+    for index, summary in enumerate(inputs.plan.inputs):
+        if OVERCONFIDENCE_KEY in summary.keys and summary.age == 0:
+            curve = inputs.context.read_tensor(index, OVERCONFIDENCE_KEY).tolist()
+            if curve[-1] >= 0:  # Otherwise the base is too underconfident.
+                accuracies.append(inputs.shares[index] * (1 - 2 * curve[-1] + curve[-3]))
+                shares.append(inputs.shares[index])
+    return math.fsum(accuracies) / math.fsum(shares) if any(shares) else math.nan
 
 
 def _find_calibrated_scale(inputs: AlignedInputs) -> float:

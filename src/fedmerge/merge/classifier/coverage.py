@@ -4,6 +4,7 @@ No input's importance protects the features of the other classes, and no feature
 journal/design/absent-classes.md compares the alternatives.
 """
 
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -14,30 +15,37 @@ from fedmerge.formats.update_schema import (
     WEIGHT_PREFIX,
     can_fit_classifier,
 )
-from fedmerge.merge.classifier.estimation import find_encoded_classes
+from fedmerge.merge.classifier.gaussians import Whitening
+from fedmerge.merge.classifier.learned_classes import find_placeholders, has_trained_structure
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.subset import sample_evenly
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
+from fedmerge.merge.kernels.float_gemm import multiply_by_transpose
 
 _FULL_STEP_COVERAGE = 0.8
 """With a smaller fraction of the learned classes in the inputs, the step falls in proportion."""
 _MIN_STEP = 0.125
+_DAMPING = 0.01
+_COVARIANCE_READS = (
+    TensorReference(0, CLASS_STATISTIC_KEYS.covariance_basis),
+    TensorReference(0, CLASS_STATISTIC_KEYS.covariance_diagonal),
+)
 
 
 def build_coverage_tasks(plan: MergePlan, outliers: Task, parameters: ClassifierParameters) -> list[Task]:
-    """Return a task with the result of ``outliers`` and the final ``step``; none for an initial model."""
+    """Return a task with the result of ``outliers`` and the final ``step``."""
     has_statistics = all(CLASS_STATISTIC_KEYS.classes in summary.keys for summary in plan.inputs)
-    if not (plan.base_version and has_statistics and can_fit_classifier(plan.spec)):
+    if not (plan.has_base and has_statistics and can_fit_classifier(plan.spec)):
         return []
     base_weight = TensorReference(BASE_INDEX, WEIGHT_PREFIX + plan.spec.classifier_head.weight)
     classes = (TensorReference(index, CLASS_STATISTIC_KEYS.classes) for index in range(len(plan.inputs)))
     task = Task(
         "coverage",
         partial(_limit_step, plan, outliers.key, parameters),
-        (*classes, base_weight),
+        (*classes, base_weight, *_COVARIANCE_READS),
         (outliers.key,),
         likely_result=outliers.likely_result,
-        unlikely_reads=frozenset([base_weight]),
+        unlikely_reads=frozenset([base_weight, *_COVARIANCE_READS]),
     )
     return [task]
 
@@ -49,16 +57,31 @@ def _limit_step(
     for index in np.flatnonzero(result["weight_factors"]).tolist():
         classes = context.read_tensor(index, CLASS_STATISTIC_KEYS.classes)
         is_described[classes[classes >= 0]] = True
-    step, coverage = 1.0, _measure_coverage(plan, is_described, parameters, context)
+    step, measure = 1.0, parameters.measure_coverage or measure_coverage
+    coverage = measure(plan, is_described, parameters, context)
     while step * _FULL_STEP_COVERAGE > coverage and step > _MIN_STEP:
         step /= 2
     return result | {"step": np.array(min(float(result["step"]), step))}
 
 
-def _measure_coverage(
-    plan: MergePlan, is_described: Array, parameters: ClassifierParameters, context: TaskContext
+def _find_trained_rows(plan: MergePlan, context: TaskContext, classes: Array, rows: Array) -> Array:
+    """Return a mask of the ``classes`` that the base has learned. An initial model can be untrained."""
+    is_learned = ~find_placeholders(plan, classes, rows)
+    if plan.base_version:
+        return is_learned
+    basis, diagonal = (context.read_tensor(*read).astype(np.float32) for read in _COVARIANCE_READS)
+    whitening = Whitening.from_covariance(multiply_by_transpose(basis) + np.diag(diagonal), _DAMPING)
+    return is_learned & has_trained_structure(rows[is_learned], whitening)
+
+
+def measure_coverage(
+    plan: MergePlan,
+    is_described: Array,
+    parameters: ClassifierParameters,
+    context: TaskContext,
+    find_classes: Callable[[MergePlan, TaskContext, Array, Array], Array] = _find_trained_rows,
 ) -> float:
-    """Return the described fraction of the active classes that are described or that the base encodes."""
+    """Return the described fraction of the active classes that are described or that the base has learned."""
     active = np.setdiff1d(np.arange(plan.spec.class_count), plan.spec.retired_rows)
     described_count, missing = np.count_nonzero(is_described[active]), active[~is_described[active]]
     if described_count >= _FULL_STEP_COVERAGE * active.size:
@@ -66,6 +89,6 @@ def _measure_coverage(
     sample = sample_evenly(missing, parameters.large_sample_size)
     classes = np.union1d(sample, sample_evenly(active, parameters.large_sample_size))
     rows = context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + plan.spec.classifier_head.weight, classes)
-    is_encoded = find_encoded_classes(rows.astype(np.float32))[classes.searchsorted(sample)]
-    missing_count = missing.size * np.count_nonzero(is_encoded) / sample.size
+    is_learned = find_classes(plan, context, classes, rows.astype(np.float32))[classes.searchsorted(sample)]
+    missing_count = missing.size * np.count_nonzero(is_learned) / sample.size
     return float(described_count / ((described_count + missing_count) or 1))

@@ -12,7 +12,7 @@ from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianC
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import ClassMeans, round_counts, sample_classes
 from fedmerge.merge.classifier.row_operations import compute_squared_norms, map_class_blocks
-from fedmerge.merge.classifier.subset import ClassSubset, sample_evenly
+from fedmerge.merge.classifier.subset import ClassSubset
 from fedmerge.merge.classifier.transport import transport_vectors
 from fedmerge.merge.classifier.whitened_means import WhitenedMeans
 from fedmerge.merge.kernels.cholesky import invert_damped_factor
@@ -21,56 +21,58 @@ from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, su
 from fedmerge.merge.parallel import map_row_blocks
 
 _EPSILON = float(np.finfo(np.float32).eps)
-_MIN_TRAINED_CORRELATION = 0.3
-_MIN_RECOGNIZED_FRACTION = 0.25
-_MAX_CHANCE_PROBABILITY = 0.01
 _MIN_RELATIVE_SQUARED_NORM = 0.2
-_MAX_NEW_CLASS_CORRELATION = 0.5
 _FULL_BIAS_COVERAGE = 0.5
-_MIN_SHARED_CLASS_COUNT = 8
+MIN_SHARED_CLASS_COUNT = 8
 """Fewer shared classes determine neither the map from older features nor its error. A late mean then
 describes only a class that the base's rows do not encode, or a shared one."""
 
 
 def estimate_classes(
     whitened: WhitenedMeans,
-    base_weight: Array,
-    base_bias: Array,
+    base: Head,
+    is_learned: Array,
     subset: ClassSubset,
     parameters: ClassifierParameters,
-) -> GaussianClasses:
-    """``base_weight`` is float32 (C, D). The groups of ``whitened`` are overwritten.
+) -> tuple[GaussianClasses, float]:
+    """Return the classes, and the reliability in [0, 1] of the means that no input describes.
 
-    The rows of a discriminant encode the class means, so the base's rows give a prior for every mean. The
-    inputs' samples then correct it, as far as their number allows.
+    The rows of a discriminant encode the class means, so the ``base`` gives a prior for each class with
+    ``is_learned``. The inputs' samples then correct it, as far as their number allows. Any other class
+    without samples gets the mean 0. The groups of ``whitened`` are overwritten.
     """
     whitening, center, (pooled, *late_groups), ages = whitened
-    rows = multiply_matrices(base_weight, compute_decoding_matrix(whitening, parameters))
     for late, age in zip(late_groups, ages[1:], strict=True):
         shared_count = subset.shared.get_float(partial(subset.count_classes, pooled.counts * late.counts > 0))
-        if age and shared_count < _MIN_SHARED_CLASS_COUNT:
-            late.counts[(pooled.counts == 0) & find_encoded_classes(rows, subset)] = 0
-        _add_late_means(pooled, late, subset, parameters)
-    errors = _shrink_means(pooled, subset, parameters)
-    fitted_counts = _exclude_new_classes(rows, pooled, subset, parameters)
-    bias = base_bias + multiply_vector(base_weight, center)
-
-    def assess_base() -> tuple[bool, bool]:
-        if subset.select_sample(np.flatnonzero(fitted_counts), 2).size < 2:
-            return False, False
-        correlation = _compute_correlation(rows, pooled._replace(counts=fitted_counts), subset, parameters)
-        if correlation >= _MIN_TRAINED_CORRELATION:
-            return True, True
-        # The regression would forget the classes of a trained base whose rows it cannot decode.
-        return not _recognizes_means((base_weight, bias), whitening, pooled, parameters), False
-
-    can_fit, is_trained = map(bool, subset.shared.get_floats(assess_base))
-    if not can_fit:
-        means = _rescale_rows(whitening.whiten_weight(base_weight), bias, pooled, subset, parameters)
-    else:
+        if age and shared_count < MIN_SHARED_CLASS_COUNT:
+            late.counts[(pooled.counts == 0) & is_learned] = 0
+        add_late_means(pooled, late, subset, parameters)
+    errors, fitted_counts = shrink_means(pooled, subset, parameters), pooled.counts * is_learned
+    fitted_count, learned_count = subset.shared.get_floats(
+        lambda: [subset.select_representatives(mask).sum() for mask in (fitted_counts > 0, is_learned)]
+    )
+    means, reliability = pooled.means, 0.0
+    if fitted_count >= 2:
+        rows = multiply_matrices(base[0], compute_decoding_matrix(whitening, parameters))
         means = transport_vectors(rows, pooled.means, fitted_counts, subset, parameters)
-        _correct_prior(means, pooled, fitted_counts, errors, is_trained, subset, parameters)
-    return GaussianClasses(whitening, center, means, errors, np.flatnonzero(pooled.counts), subset)
+        error = correct_prior(means, pooled, fitted_counts, errors, True, subset, parameters)
+        low, high = parameters.transport_error_limits
+        reliability = min(max((high - error) / (high - low), 0), 1)
+        reliability *= min((fitted_count - 2) / parameters.reliable_class_count, 1)
+    elif learned_count >= 2:
+        rows, bias = whitening.whiten_weight(base[0]), base[1] + multiply_vector(base[0], center)
+        means = rescale_rows(rows, bias, pooled, is_learned, subset, parameters)
+    unlearned = np.flatnonzero(~is_learned & (pooled.counts == 0))
+    means[unlearned] = 0
+    measured = np.flatnonzero(pooled.counts)
+    return GaussianClasses(whitening, center, means, errors, measured, subset, unlearned), reliability
+
+
+def estimate_first_classes(
+    whitened: WhitenedMeans, weight: Array, bias: Array, subset: ClassSubset, parameters: ClassifierParameters
+) -> GaussianClasses:
+    """``weight`` and ``bias`` are the inputs' mean head, which has learned only the classes with samples."""
+    return estimate_classes(whitened, (weight, bias), whitened.groups[0].counts > 0, subset, parameters)[0]
 
 
 def compute_decoding_matrix(whitening: Whitening, parameters: ClassifierParameters) -> Array:
@@ -83,7 +85,7 @@ def compute_decoding_matrix(whitening: Whitening, parameters: ClassifierParamete
     return np.asarray(root + damping * whitening.inverse_root).T
 
 
-def _add_late_means(
+def add_late_means(
     pooled: ClassMeans, late: ClassMeans, subset: ClassSubset, parameters: ClassifierParameters
 ) -> None:
     """Add means from older features to ``pooled``. The error of their transport lowers their counts."""
@@ -106,7 +108,7 @@ def _add_late_means(
     pooled.means[classes] += fractions[:, None] * (means[classes] - pooled.means[classes])
 
 
-def _shrink_means(pooled: ClassMeans, subset: ClassSubset, parameters: ClassifierParameters) -> Array:
+def shrink_means(pooled: ClassMeans, subset: ClassSubset, parameters: ClassifierParameters) -> Array:
     """Replace each mean z of n samples by z B (B + I / n)⁻¹, and return the expected squared errors (C,).
 
     B is the covariance between classes. This removes the noise in directions in which classes do not differ.
@@ -137,11 +139,6 @@ def _compute_mean_row(rows: Array) -> Array:
     return (sum_rows(rows) / len(rows)).astype(np.float32)
 
 
-def _center_rows(rows: Array) -> Array:
-    centered: Array = rows - _compute_mean_row(rows)
-    return centered
-
-
 def find_encoded_classes(rows: Array, subset: ClassSubset | None = None) -> Array:
     """Return a mask (C,) without the new classes, whose whitened ``rows`` are near the mean row."""
     subset = subset or ClassSubset.from_catalog(len(rows))
@@ -154,34 +151,13 @@ def find_encoded_classes(rows: Array, subset: ClassSubset | None = None) -> Arra
     return squared_norms >= minimum
 
 
-def _exclude_new_classes(
-    rows: Array, pooled: ClassMeans, subset: ClassSubset, parameters: ClassifierParameters
-) -> Array:
-    """Return ``pooled.counts`` with 0 for the new classes.
-
-    A few distant classes put all other ``rows`` near the mean row. Those still correlate with their means.
-    """
-    is_encoded = find_encoded_classes(rows, subset)
-
-    def compute_correlation() -> float:
-        classes = subset.select_sample(
-            np.flatnonzero(pooled.counts * ~is_encoded), parameters.large_sample_size
-        )
-        if classes.size < 2:
-            return 0.0
-        return _compute_cosine(_center_rows(rows[classes]), _center_rows(pooled.means[classes]))
-
-    is_encoded |= subset.shared.get_float(compute_correlation) > _MAX_NEW_CLASS_CORRELATION
-    counts: Array = pooled.counts * is_encoded
-    return counts
-
-
-def _compute_cosine(first: Array, second: Array) -> float:
-    return dot_all(first, second) / (math.sqrt(dot_all(first, first) * dot_all(second, second)) or 1.0)
-
-
-def _rescale_rows(
-    rows: Array, biases: Array, pooled: ClassMeans, subset: ClassSubset, parameters: ClassifierParameters
+def rescale_rows(
+    rows: Array,
+    biases: Array,
+    pooled: ClassMeans,
+    is_encoded: Array,
+    subset: ClassSubset,
+    parameters: ClassifierParameters,
 ) -> Array:
     """Return the means (C, D) if too few measured classes have ``rows`` to fit a regression on.
 
@@ -190,7 +166,7 @@ def _rescale_rows(
     """
     shared, is_measured = subset.shared, pooled.counts > 0
     means: Array = rows - shared.get_array(lambda: _compute_mean_row(subset.select_representatives(rows)))
-    measured, is_encoded = pooled.means[is_measured], find_encoded_classes(rows, subset)
+    measured = pooled.means[is_measured]
 
     def compute_scale() -> float:
         row_variance = dot_all(means, means) / np.count_nonzero(is_encoded)
@@ -207,32 +183,7 @@ def _rescale_rows(
     return means
 
 
-def _compute_correlation(
-    rows: Array, pooled: ClassMeans, subset: ClassSubset, parameters: ClassifierParameters
-) -> float:
-    """Return the cosine between the measured classes' means and their centred, whitened ``rows``."""
-    classes, weights = sample_classes(pooled.counts, subset, parameters)
-    rows, means = rows[classes] - multiply_matrices(weights[None], rows[classes]), pooled.means[classes]
-    return _compute_cosine(rows, means)
-
-
-def _recognizes_means(
-    head: Head, whitening: Whitening, pooled: ClassMeans, parameters: ClassifierParameters
-) -> bool:
-    """Return whether ``head``, for centred features, gives many measured means their own class.
-
-    A random head does that for k of n means with a probability of at most (n / C)ᵏ / k!.
-    """
-    weight, bias = head
-    classes = sample_evenly(np.flatnonzero(pooled.counts), parameters.small_sample_size)
-    features = multiply_matrices(pooled.means[classes], whitening.root)
-    logits = multiply_matrices(weight, features.T) + bias.astype(np.float32)[:, None]
-    count = int(np.count_nonzero(logits.argmax(axis=0) == classes))
-    probability = math.prod(classes.size / len(weight) / (index + 1) for index in range(count))
-    return count >= _MIN_RECOGNIZED_FRACTION * classes.size and probability <= _MAX_CHANCE_PROBABILITY
-
-
-def _correct_prior(
+def correct_prior(
     means: Array,
     pooled: ClassMeans,
     fitted_counts: Array,
@@ -240,13 +191,14 @@ def _correct_prior(
     is_trained: bool,
     subset: ClassSubset,
     parameters: ClassifierParameters,
-) -> None:
+) -> float:
     """Average the prior ``means`` with ``pooled`` by their inverse errors, in place. Complete ``errors``.
 
     A prior's error is the mean squared difference of the two, or more where the class's own difference
     exceeds it, as for a new product. Priors that explain none of the variance between classes get no weight.
     The base may have been fitted to the same samples, so the average keeps the error of the measured mean.
     ``fitted_counts`` (C,) weights the classes in the mean squared difference and in the variances.
+    Return the priors' error, less that of the measured means, as a fraction of the variance between classes.
     """
     sample, weights = sample_classes(fitted_counts, subset, parameters)
 
@@ -280,3 +232,5 @@ def _correct_prior(
         means[rows] += fractions[rows, None].astype(np.float32) * differences[rows]
 
     map_row_blocks(correct_rows, means.shape)
+    noise = subset.shared.get_float(lambda: dot_all(weights.astype(np.float64), errors[sample]))
+    return (prior_error - noise) / variance

@@ -49,7 +49,8 @@ class GaussianClasses(NamedTuple):
     """float32 ``means`` (C, D) are whitened, and relative to ``center`` (D,), a point among the features.
 
     ``errors`` (C,) is the expected squared error of each mean. The round's inputs describe the ascending
-    ``measured_classes``. Classes are numbered by their rows in ``subset``.
+    ``measured_classes``. Neither they nor the base describe ``unlearned_classes``. Classes are numbered by
+    their rows in ``subset``.
     """
 
     whitening: Whitening
@@ -58,6 +59,9 @@ class GaussianClasses(NamedTuple):
     errors: Array
     measured_classes: Array
     subset: ClassSubset
+    unlearned_classes: Array = np.empty(0, np.int64)
+    error_weight: float = 1.0
+    """It is 0 if the head keeps rows of the base, whose classes the predicted error of J does not cover."""
 
     def select_outputs(self) -> Self:
         """Return these classes without those that are only the neighbours of others."""
@@ -66,5 +70,6 @@ class GaussianClasses(NamedTuple):
             means=self.means[:count],
             errors=self.errors[:count],
             measured_classes=self.measured_classes[self.measured_classes < count],
+            unlearned_classes=self.unlearned_classes[self.unlearned_classes < count],
             subset=self.subset.select_outputs(),
         )

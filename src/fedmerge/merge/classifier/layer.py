@@ -21,10 +21,16 @@ from fedmerge.formats.update_schema import (
 from fedmerge.merge.averaging.class_statistics import list_classifier_reads
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs, clip_to_dtype, round_to_dtype
-from fedmerge.merge.classifier.calibration import measure_calibration
+from fedmerge.merge.classifier.anchoring import Anchor, create_anchors
+from fedmerge.merge.classifier.calibration import estimate_base_accuracy, measure_calibration
 from fedmerge.merge.classifier.discriminant import absorb_bias, compute_discriminant
-from fedmerge.merge.classifier.estimation import estimate_classes, find_encoded_classes
+from fedmerge.merge.classifier.estimation import estimate_classes, estimate_first_classes
 from fedmerge.merge.classifier.gaussians import GaussianClasses, Head
+from fedmerge.merge.classifier.learned_classes import (
+    find_learned_classes,
+    find_placeholders,
+    write_placeholders,
+)
 from fedmerge.merge.classifier.margins import NeighborPairs
 from fedmerge.merge.classifier.measurement import (
     MeasuredInput,
@@ -33,7 +39,6 @@ from fedmerge.merge.classifier.measurement import (
     measure_move,
     read_measured_inputs,
 )
-from fedmerge.merge.classifier.missing_prior import lower_missing_biases
 from fedmerge.merge.classifier.mixed_features import mix_statistics
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
@@ -153,17 +158,20 @@ def correct_classifier(
 
     Their class means are those of different networks, and predict the merged features poorly.
     """
-    (weight, bias), (_, bias_scale) = _convert_to_head(inputs, layer, merged), read_bias_scales(inputs)
+    (weight, bias), (_, bias_scale) = convert_to_head(inputs, layer, merged), read_bias_scales(inputs)
     classes = _estimate_without_base(groups, weight, bias, parameters)
     pairs = NeighborPairs(classes, parameters.small_sample_size)
     discriminant = compute_discriminant(
         classes, pairs, weight, lambda _: pairs.measure_margin(weight).deviation, parameters
     )
     tensors = create_tensors(inputs, classes, discriminant, merged[str(layer.weight)], bias_scale, parameters)
-    return {
+    means = {
         name: ((array.astype(np.float64) + merged[name]) / 2).astype(array.dtype)
         for name, array in tensors.items()
-    }, classes
+    }
+    for name, array in tensors.items():
+        means[name][classes.unlearned_classes] = array[classes.unlearned_classes]
+    return means, classes
 
 
 def fit_first_classifier(
@@ -195,7 +203,8 @@ def _estimate_without_base(
     """Nobody has trained the row of a class without samples, so it gets the mean 0."""
     subset = ClassSubset.from_catalog(len(weight))
     means = pool_whitened_means(groups, weight.shape, subset.shared, parameters)
-    classes = estimate_classes(means, weight, bias, subset, parameters)
+    estimate = parameters.estimate_first_classes or estimate_first_classes
+    classes: GaussianClasses = estimate(means, weight, bias, subset, parameters)
     classes.means[np.setdiff1d(np.arange(len(classes.means)), classes.measured_classes)] = 0
     return classes
 
@@ -243,22 +252,41 @@ def merge_classifier(
     mean step. ``pooled`` is overwritten. Only shared values read tensors through ``inputs``.
     """
     shape, shared, outputs = pooled.means.groups[0].means.shape, subset.shared, slice(subset.output_count)
-    read_base_weight = partial(rows.read_base, str(layer.weight))
-    trained_weight = map_class_blocks(read_base_weight, shape, np.empty(shape, np.float32))
-    base_weight = compute_effective_rows(inputs, trained_weight)
     base_bias_scale, bias_scale = shared.get_floats(partial(read_bias_scales, inputs))
-    base_bias = np.zeros(len(base_weight))
+
+    def read_stored_weight() -> Array:
+        return map_class_blocks(
+            partial(rows.read_base, str(layer.weight)), shape, np.empty(shape, np.float32)
+        )
+
+    trained_weight = read_stored_weight()
+    base_weight, base_bias = compute_effective_rows(inputs, trained_weight), np.zeros(shape[0])
     if layer.bias is not None:
-        base_bias += rows.read_base(layer.bias, slice(0, shape[0])).astype(np.float64)
-        base_bias *= base_bias_scale
+        base_bias += base_bias_scale * rows.read_base(layer.bias, slice(0, shape[0])).astype(np.float64)
+    base = base_weight, base_bias
+    is_placeholder = find_placeholders(inputs.plan, subset.classes, trained_weight)
+    accuracy = shared.get_float(partial(estimate_base_accuracy, inputs))
+    is_learned = find_learned_classes(
+        inputs.plan, base, is_placeholder, pooled.means, accuracy, subset, parameters
+    )
     # A late input trains its classes, even where its means are unusable.
     is_absent = ~np.any([group.counts for group in pooled.means.groups], axis=0)
-    classes = estimate_classes(pooled.means, base_weight, base_bias, subset, parameters)
+    classes, reliability = estimate_classes(pooled.means, base, is_learned, subset, parameters)
     pooled.means.groups.clear()
+    base_anchor, anchor = create_anchors(
+        inputs,
+        base,
+        lambda: compute_effective_rows(inputs, read_stored_weight()[outputs]),
+        is_learned,
+        reliability,
+        classes,
+        pooled.move,
+        parameters,
+    )
+    del base
     neighborhoods = Neighborhoods(
         classes.means, classes.means, classes.measured_classes, parameters.neighbor_count, subset.neighbors
     )
-    is_encoded = find_encoded_classes(base_weight, subset)
     inherited = infer_inherited_errors(classes, neighborhoods, base_weight, base_bias, parameters)
     add_errors = partial(accumulate_errors, classes, neighborhoods.missing_classes, inherited)
     classes, trained_weight = add_errors(0.0, parameters).select_outputs(), trained_weight[outputs]
@@ -269,7 +297,11 @@ def merge_classifier(
     refitted: Arrays = {}
     if pooled.move is not None:
         discriminant = compute_discriminant(classes, pairs, None, calibration, parameters)
-        refitted = create_tensors(inputs, classes, discriminant, trained_weight, base_bias_scale, parameters)
+        if base_anchor and not inputs.plan.spec.has_unit_rows:
+            base_anchor.blend_head(discriminant, classes, parameters)
+        refitted = create_tensors(
+            inputs, classes, discriminant, trained_weight, base_bias_scale, parameters, base_anchor
+        )
         error = estimate_absence_error(pooled.unexplained_variance, classes, parameters)
         classes = add_errors(error * is_absent[neighborhoods.missing_classes], parameters)
         classes = move_classes(classes, pooled.move, neighborhoods)
@@ -283,38 +315,22 @@ def merge_classifier(
     # Only the norms of these samples are needed below, and the plain mean is another matrix (C, D).
     base_weight = sample_evenly(base_weight, parameters.small_sample_size).copy()
     trained_weight = sample_evenly(trained_weight, parameters.large_sample_size).copy()
-    read_mean = partial(read_mean_head, inputs, layer, rows)
-    lower_missing_biases(discriminant, read_mean, classes, is_encoded, parameters)
+    if anchor and not inputs.plan.spec.has_unit_rows:
+        anchor.blend_head(discriminant, classes, parameters)
     scale = shared.get_float(
         lambda: compute_training_scale(discriminant[0], base_features, features, inputs, parameters)
     )
     tensors = apply_training_scale(inputs.plan, discriminant, scale, base_weight, shared, parameters)
-    return (
-        tensors | create_tensors(inputs, classes, discriminant, trained_weight, bias_scale, parameters),
-        refitted,
-        classes,
-    )
+    tensors |= create_tensors(inputs, classes, discriminant, trained_weight, bias_scale, parameters, anchor)
+    return tensors, refitted, classes._replace(error_weight=anchor.error_weight if anchor else 1.0)
 
 
-def _convert_to_head(inputs: AlignedInputs, layer: LayerSpec, tensors: Arrays) -> Head:
+def convert_to_head(inputs: AlignedInputs, layer: LayerSpec, tensors: Arrays) -> Head:
     """Return the weight and the bias that the merged model's ``tensors`` apply to its features."""
     weight = compute_effective_rows(inputs, tensors[str(layer.weight)].astype(np.float32, copy=False))
     if layer.bias is None:
         return weight, np.zeros(len(weight))
     return weight, read_bias_scales(inputs)[1] * tensors[layer.bias].astype(np.float64)
-
-
-def read_mean_head(inputs: AlignedInputs, layer: LayerSpec, rows: ClassifierRows) -> Head:
-    """Return the plain mean of the inputs' heads with the step 1."""
-
-    def remove_step(name: str, array: Array, block: slice) -> Array:
-        base = rows.read_base(name, block).astype(np.float32, copy=False)
-        return np.asarray(base + (array[block] - base) / np.float32(inputs.step))
-
-    tensors = {name: array.astype(np.float32, copy=False) for name, array in rows.read_mean().items()}
-    for name, array in tensors.items():
-        map_class_blocks(partial(remove_step, name, array), (len(array), array[0].size), array)
-    return _convert_to_head(inputs, layer, tensors)
 
 
 def compute_effective_rows(inputs: AlignedInputs, weight: Array) -> Array:
@@ -339,10 +355,12 @@ def create_tensors(
     stored_weight: Array,
     bias_scale: float,
     parameters: ClassifierParameters,
+    anchor: Anchor | None = None,
 ) -> Arrays:
     """If the head's bias is missing or frozen, the weight takes over its part.
 
     Unit rows are stored with the median norm of ``stored_weight``, which sets their effective learning rate.
+    They are blended with the ``anchor`` here, because the discriminant does not have their form.
     """
     head, (weight, bias), tensors = inputs.plan.spec.classifier_head, discriminant, {}
     shared, name = classes.subset.shared, head.bias
@@ -359,10 +377,16 @@ def create_tensors(
         sample = sample_evenly(stored_weight, parameters.large_sample_size)
         norm = shared.get_float(lambda: np.median(compute_row_norms(sample)))
         weight = fit_unit_rows(weight, bias, classes, inputs.plan.spec.retired_rows, parameters)
+        if anchor:
+            anchor.blend_head((weight, np.zeros(len(weight))), classes, parameters)
         weight = normalize_rows(weight, norm)
     elif not has_free_bias:
         absorb_bias(weight, bias, classes, parameters)
+    write_placeholders(
+        inputs.plan, weight, tensors[name] if name and has_free_bias else None, classes, parameters
+    )
     tensors = {name: round_to_dtype(array, inputs.get_tensor_spec(name)) for name, array in tensors.items()}
     tensor = inputs.get_tensor_spec(head.weight)
     transform_rows(lambda rows: clip_to_dtype(rows, tensor), weight)
-    return tensors | {head.weight: weight.astype(NUMPY_DTYPES[tensor.dtype], copy=False)}
+    tensors[head.weight] = weight.astype(NUMPY_DTYPES[tensor.dtype], copy=False)
+    return tensors

@@ -8,7 +8,9 @@ from typing import Any
 @dataclass(frozen=True)
 class ClassifierParameters:
     merge_classifier: Callable[..., Any] | None = None
-    """A released algorithm's replacement of the function with this name."""
+    estimate_first_classes: Callable[..., Any] | None = None
+    measure_coverage: Callable[..., Any] | None = None
+    """A released algorithm's replacements of the functions with these names."""
 
     max_sample_count: float = 64.0
     """One input's mean of a class counts as at most so many samples."""
@@ -30,13 +32,27 @@ class ClassifierParameters:
     """The error that a class without samples gains, per variance that the feature maps leave unexplained."""
     max_absence_count: float = 3.0
     """The errors of at most so many rounds without samples add up."""
-    missing_class_cost: float = 0.05
-    """The accuracy that classes without samples may always cost the measured ones."""
-    reliable_class_count: int = 16
-    """With fewer measured classes, the other means are less reliable, and that cost falls in proportion."""
-    simulated_lead_fraction: float = 0.25
-    """They may also cost this part of the simulated lead over the plain mean. The simulation overstates the
-    lead, because it samples the Gaussians to which the discriminant was fitted."""
+
+    transport_error_limits: tuple[float, float] = (0.2, 0.8)
+    """As the relative error of the transported means grows through this range, the weight of the discriminant
+    in the rows of classes without samples falls from 1 to 0."""
+    reliable_class_count: int = 8
+    """That weight falls in proportion if the regression has fewer classes than 2 plus this."""
+    gain_limits: tuple[float, float] = (0.06, 0.2)
+    """As the discriminant's gain in accuracy grows through this range, its least weight in the rows of the
+    measured classes grows from 0 to 1."""
+    loss_limits: tuple[float, float] = (0.03, 0.06)
+    """As its loss grows through this range, all of its weights fall to 0."""
+    absent_share_limits: tuple[float, float] = (0.01, 0.05)
+    """Classes without samples take at most the base's share of the simulated samples, or the first value.
+    They take at least the base's share, or the second value."""
+    max_reliable_share: float = 0.1
+    row_map_damping: float = 0.03
+    rival_count: int = 8
+    rival_weight: float = 0.45
+    origin_weight: float = 0.3
+    """The deviations of the two directions in a new class's row, relative to that between its rivals."""
+    new_class_recall: float = 0.9
 
     max_stable_squared_move: float = 0.1
     """Features are stable if training moves the class means by at most this fraction of their variance."""
@@ -67,6 +83,7 @@ class ClassifierParameters:
     """The number of classes in a regression or a covariance."""
     simulated_sample_count: int = 2048
 
+    searches_rivals: bool = True
     anchor_count: int = 256
     """The sample of a sharded catalog includes the neighbours of so many measured classes."""
     sketch_size: int = 256

@@ -75,6 +75,10 @@ def decode_whitening(coordinates: Arrays, prefix: str = "") -> Whitening:
     return Whitening(*(coordinates[_COORDINATES_PREFIX + prefix + name] for name in Whitening._fields))
 
 
+def decode_center(coordinates: Arrays) -> Array:
+    return coordinates[_COORDINATES_PREFIX + "center"]
+
+
 def decode_statistics(coordinates: Arrays, gathered: Arrays, row_count: int) -> PooledStatistics:
     """``gathered`` has the matrices of ``row_count`` classes. The move estimates no errors."""
 

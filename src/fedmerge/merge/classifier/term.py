@@ -62,11 +62,18 @@ class ErrorModel(NamedTuple):
     means: Array
     root: Array
     center: Array
+    weight: Array
 
     @classmethod
     def from_classes(cls, classes: GaussianClasses, parameters: ClassifierParameters) -> Self:
         rows = find_pairs(classes, parameters.small_sample_size).ravel()
-        return cls(classes.subset.classes[rows], classes.means[rows], classes.whitening.root, classes.center)
+        return cls(
+            classes.subset.classes[rows],
+            classes.means[rows],
+            classes.whitening.root,
+            classes.center,
+            np.array(classes.error_weight),
+        )
 
     def predict_error(self, rows: Array) -> float:
         """Return the mean of (1 - m / √(m² + s²)) / 2, for the head ``rows`` (2 P, D + 1) of ``classes``.
@@ -80,7 +87,7 @@ class ErrorModel(NamedTuple):
         first, second = (dot_rows(whitened, means) + offsets for means in np.split(self.means, 2))
         margins = np.array([first, -second])
         ratios = divide_or_default(margins, np.sqrt(np.square(margins) + dot_rows(whitened, whitened)), 0.0)
-        return (1 - sum_floats(ratios) / ratios.size) / 2
+        return float(self.weight) * (1 - sum_floats(ratios) / ratios.size) / 2
 
 
 class FittedClassifier:

@@ -82,6 +82,16 @@ def fit_unit_rows(
     return equalize_row_norms(rows, -axis if retired_classes and sum_floats(axis) > 0 else axis)
 
 
+def compute_unused_row(classes: GaussianClasses, parameters: ClassifierParameters) -> Array:
+    """Return a row (D,) with a slightly negative cosine to all features, if they have a common part."""
+    offsets = multiply_matrices(classes.means, classes.whitening.root)
+    moment = multiply_by_transpose(np.vstack([classes.whitening.root, classes.center]))
+    moment += _compute_between_covariance(classes, offsets, parameters)
+    axis = _find_unused_axis(moment)
+    tilt = classes.center * np.float32(_RETIRED_ROW_TILT / math.sqrt(sum_floats(moment.diagonal())))
+    return np.asarray((-axis if sum_floats(axis) > 0 else axis) - tilt)
+
+
 def _compute_between_covariance(
     classes: GaussianClasses, offsets: Array, parameters: ClassifierParameters
 ) -> Array:

@@ -139,5 +139,6 @@ def create_subset(selection: Selection, search: Arrays, class_count: int, output
         np.full((selection.classes.size, search["neighbors"].shape[1]), -1),
         indices[search["queries"]],
     )
-    neighbors[rows[rows >= 0]] = indices[search["neighbors"][rows >= 0]]
+    rows, first = np.unique(rows, return_index=True)  # A new class has several rows of rivals.
+    neighbors[rows[rows >= 0]] = indices[search["neighbors"][first[rows >= 0]]]
     return ClassSubset(*selection, neighbors, output_count)

@@ -2,12 +2,12 @@
 
     summary  ->  pool/<b>  ->  sample  ->  gather/<s>  --+
        |                         |                       |
-       +------>  search  --------+----->  base/<s>  -----+->  fit  ->  block/<b>  ->  score/<b>  ->  decision
+       +-> search -> rivals -----+----->  base/<s>  -----+->  fit  ->  block/<b>  ->  score/<b>  ->  decision
                                  |                       |                 |                           |
     the parts of the weights  ---+----->  trained/<b>  --+                 +------->  candidate/<b>  <-+
 
-``summary``, ``pool`` and ``fit`` read the inputs' statistics, and ``search`` and ``base`` the whole base.
-``block`` reads only its own rows of the base, so it runs on any node. The others select rows of results.
+``summary``, ``pool`` and ``fit`` read the inputs' statistics, and ``search``, ``rivals`` and ``base`` the
+whole base. ``block`` reads only its own rows of the base, so it runs on any node. The others select rows.
 """
 
 from collections.abc import Callable, Collection, Sequence
@@ -31,7 +31,7 @@ from fedmerge.merge.mean_step import compute_mean_step
 from fedmerge.merge.memory import estimate_shard_bytes
 from fedmerge.merge.preparation import read_accepted_inputs
 from fedmerge.merge.rules import MergeRules
-from fedmerge.merge.sharding import fitting, pooling, scoring, subsets
+from fedmerge.merge.sharding import fitting, pooling, rivals, scoring, subsets
 
 _SAMPLE = "sample"
 _SECONDS_PER_PRODUCT = 3e-11
@@ -78,6 +78,11 @@ class ShardBuilder:
         ]
         function = partial(subsets.search_catalog, layer, parameters)
         search = self._add_task("search", None, _skip_unfitted(function), summary, reads=self._base_reads)
+        if parameters.searches_rivals:
+            function, reads = partial(rivals.add_rivals, layer, parameters), self._base_reads
+            search = self._add_task(
+                "rivals", None, _skip_unfitted(function), search, summary, pools, reads=reads
+            )
         sample = self._add_task(_SAMPLE, None, _skip_unfitted(self._select_sample), search, summary, pools)
         weight_keys = [
             [parts[f"{prefix}{rows.start}"] for prefix in (CHANGE_PART_PREFIX, MEAN_PART_PREFIX)]

@@ -4,22 +4,22 @@ from functools import partial
 
 import numpy as np
 
+from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.calibration import measure_calibration
 from fedmerge.merge.classifier.discriminant import compute_discriminant
-from fedmerge.merge.classifier.estimation import estimate_classes, find_encoded_classes
-from fedmerge.merge.classifier.gaussians import GaussianClasses
+from fedmerge.merge.classifier.estimation import find_encoded_classes
+from fedmerge.merge.classifier.gaussians import GaussianClasses, Head
 from fedmerge.merge.classifier.layer import (
     ClassifierRows,
     PooledStatistics,
     compute_effective_rows,
+    convert_to_head,
     create_tensors,
     read_bias_scales,
-    read_mean_head,
 )
 from fedmerge.merge.classifier.margins import NeighborPairs
-from fedmerge.merge.classifier.missing_prior import lower_missing_biases
 from fedmerge.merge.classifier.neighbors import Neighborhoods
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.prediction import (
@@ -35,6 +35,8 @@ from fedmerge.merge.classifier.training_scale import (
 )
 from fedmerge.merge.classifier.transport import accumulate_errors, infer_inherited_errors
 from fedmerge.merge.graph import Arrays
+from fedmerge.merge.released.algorithm_4.estimation import estimate_classes
+from fedmerge.merge.released.algorithm_4.missing_prior import lower_missing_biases
 
 
 def merge_classifier(
@@ -91,7 +93,7 @@ def merge_classifier(
     # Only the norms of these samples are needed below, and the plain mean is another matrix (C, D).
     base_weight = sample_evenly(base_weight, parameters.small_sample_size).copy()
     trained_weight = sample_evenly(trained_weight, parameters.large_sample_size).copy()
-    read_mean = partial(read_mean_head, inputs, layer, rows)
+    read_mean = partial(_read_mean_head, inputs, layer, rows)
     lower_missing_biases(discriminant, read_mean, classes, is_encoded, parameters)
     scale = shared.get_float(
         lambda: compute_training_scale(discriminant[0], base_features, features, inputs, parameters)
@@ -102,3 +104,16 @@ def merge_classifier(
         refitted,
         classes,
     )
+
+
+def _read_mean_head(inputs: AlignedInputs, layer: LayerSpec, rows: ClassifierRows) -> Head:
+    """Return the plain mean of the inputs' heads with the step 1."""
+
+    def remove_step(name: str, array: Array, block: slice) -> Array:
+        base = rows.read_base(name, block).astype(np.float32, copy=False)
+        return np.asarray(base + (array[block] - base) / np.float32(inputs.step))
+
+    tensors = {name: array.astype(np.float32, copy=False) for name, array in rows.read_mean().items()}
+    for name, array in tensors.items():
+        map_class_blocks(partial(remove_step, name, array), (len(array), array[0].size), array)
+    return convert_to_head(inputs, layer, tensors)

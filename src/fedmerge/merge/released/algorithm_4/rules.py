@@ -8,11 +8,18 @@ from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.outliers.parameters import OutlierParameters
 from fedmerge.merge.released.algorithm_4.classifier import merge_classifier
+from fedmerge.merge.released.algorithm_4.coverage import measure_coverage
+from fedmerge.merge.released.algorithm_4.estimation import estimate_classes
 from fedmerge.merge.rules import MergeRules
 
 _AVERAGING_PARAMETERS = AveragingParameters(min_mean_step_change_count=0)
-_CLASSIFIER_PARAMETERS = ClassifierParameters(merge_classifier=merge_classifier)
 _OUTLIER_PARAMETERS = OutlierParameters(withholds_statistics=False)
+_CLASSIFIER_PARAMETERS = ClassifierParameters(
+    merge_classifier=merge_classifier,
+    estimate_first_classes=estimate_classes,
+    measure_coverage=measure_coverage,
+    searches_rivals=False,
+)
 
 
 @dataclass(frozen=True)

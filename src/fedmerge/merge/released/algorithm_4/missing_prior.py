@@ -17,6 +17,10 @@ from fedmerge.merge.kernels.float_gemm import multiply_matrices
 from fedmerge.merge.kernels.floats import dot_rows, multiply_vector
 from fedmerge.merge.parallel import map_row_blocks
 
+_MISSING_CLASS_COST = 0.05
+_RELIABLE_CLASS_COUNT = 16
+_SIMULATED_LEAD_FRACTION = 0.25
+
 
 class _SimulatedSamples:
     """``sample_count`` Gaussian samples, whose labels are spread evenly over the anchors in ``labels``."""
@@ -54,7 +58,7 @@ def lower_missing_biases(
     """Subtract one constant from the biases of all classes without samples, in place.
 
     It is the least with which those classes cost simulated samples of the measured ones at most
-    ``missing_class_cost``, plus ``simulated_lead_fraction`` of the accuracy by which the measured classes
+    ``_MISSING_CLASS_COST``, plus ``_SIMULATED_LEAD_FRACTION`` of the accuracy by which the measured classes
     alone exceed the head ``read_mean()``. ``is_encoded`` (C,) marks the classes that the base has learned.
     """
     missing = np.setdiff1d(np.arange(len(classes.means)), classes.measured_classes)
@@ -78,8 +82,8 @@ def _compute_shift(
         return 0.0
     samples = _SimulatedSamples(classes, measured, parameters.simulated_sample_count)
     margins = samples.compute_margins(discriminant, missing)
-    reliability = min(classes.subset.count_classes(measured) / parameters.reliable_class_count, 1)
-    max_loss_count = int(reliability * parameters.missing_class_cost * margins.size)
+    reliability = min(classes.subset.count_classes(measured) / _RELIABLE_CLASS_COUNT, 1)
+    max_loss_count = int(reliability * _MISSING_CLASS_COST * margins.size)
     if np.count_nonzero(margins < 0) <= max_loss_count:  # The other products are usually far larger.
         return 0.0
     is_correct = samples.compute_margins(discriminant, measured) > 0
@@ -89,5 +93,5 @@ def _compute_shift(
     lead = np.count_nonzero(is_correct) - np.count_nonzero(
         samples.compute_margins(read_mean(), all_classes) > 0
     )
-    max_loss_count += int(parameters.simulated_lead_fraction * max(int(lead), 0))
+    max_loss_count += int(_SIMULATED_LEAD_FRACTION * max(int(lead), 0))
     return float(shifts[: max(shifts.size - max_loss_count, 0)].max(initial=0))
