@@ -168,8 +168,10 @@ class Anchor:
         accuracy, base_accuracy = (samples.compute_accuracy(item, measured) for item in (head, base))
         measured_count, absent_count = subset.count_classes(measured), subset.count_classes(self.is_absent)
         coverage = measured_count / (measured_count + absent_count)
-        # The members also counted the errors in favour of the absent classes.
-        gain = accuracy - float(np.fmax(base_accuracy, 1 - coverage * (1 - self.base_accuracy)))
+        # The members' accuracy shows by how much the simulation underrates the base.
+        learned = np.union1d(measured, np.flatnonzero(self.is_absent))
+        excess = self.base_accuracy - samples.compute_accuracy(base, learned) if self.reliability < 1 else 0
+        gain = accuracy - base_accuracy - float(np.fmax(excess, 0))
         absent_weight = self.reliability if absent_count else 1.0
         absent_weight *= 1 - _interpolate(base_accuracy - accuracy, *parameters.loss_limits)
         weight = max(_interpolate(gain, *parameters.gain_limits), absent_weight)
