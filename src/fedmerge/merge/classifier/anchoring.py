@@ -95,6 +95,10 @@ class _SimulatedSamples:
 
         return np.asarray(np.max(map_row_blocks(find_maxima, (classes.size, self._labels.size)), axis=0))
 
+    def compute_gaps(self, head: Head, measured: Array, absent: Array) -> Array:
+        """Return the sorted leads of each sample's best ``measured`` class over its best ``absent`` one."""
+        return np.sort(self.compute_max_logits(head, measured) - self.compute_max_logits(head, absent))
+
     def compute_accuracy(self, head: Head, classes: Array) -> float:
         logits = dot_rows(self._offsets + self._center, head[0][self._labels]) + head[1][self._labels]
         return np.count_nonzero(logits > self.compute_max_logits(head, classes, True)) / logits.size
@@ -129,6 +133,7 @@ class Anchor:
     """``read_base`` returns B, with rows for the new classes. ``is_absent`` marks its rows without samples.
 
     ``reliability`` is that of their means. ``base_accuracy`` is that on the members' samples, or NaN.
+    ``base_share`` is the fraction of the simulated samples that those rows take, in the base's features.
     ``error_weight`` is that of ``GaussianClasses``.
     """
 
@@ -138,6 +143,7 @@ class Anchor:
     base_accuracy: float
     has_unit_rows: bool
     error_weight: float
+    base_share: float
 
     def blend_head(self, head: Head, classes: GaussianClasses, parameters: ClassifierParameters) -> None:
         """Replace V in ``head`` by the published head."""
@@ -149,9 +155,7 @@ class Anchor:
         if blend.mean_weight < 1:
             self._blend_rows(head, read_base(), classes, blend, parameters)
         if shared.get_float(lambda: bool(self.is_absent.any())):
-            # A reliable discriminant may also correct the base in favour of the absent classes.
-            max_share = blend.absent_weight * min((1 - blend.coverage) / 2, parameters.max_reliable_share)
-            self._shift_absent_rows(head, read_base, classes, simulate, max_share, parameters)
+            self._shift_absent_rows(head, classes, simulate, blend, parameters)
 
     def _choose_blend(
         self,
@@ -181,30 +185,26 @@ class Anchor:
     def _shift_absent_rows(
         self,
         head: Head,
-        read_base: Callable[[], Head],
         classes: GaussianClasses,
         simulate: Callable[[], _SimulatedSamples],
-        max_share: float,
+        blend: _Blend,
         parameters: ClassifierParameters,
     ) -> None:
-        """Add one constant to their logits, with which they take about the base's share of the samples."""
+        """Add one constant to their logits, with which they take about the base's share of the samples.
+
+        A reliable discriminant may leave them a lower share, or a somewhat higher one.
+        """
+        max_share = blend.absent_weight * min((1 - blend.coverage) / 2, parameters.max_reliable_share)
         shared = classes.subset.shared
         absent, measured = np.flatnonzero(self.is_absent), classes.measured_classes
 
-        def compute_gaps(head: Head) -> Array:
-            samples = simulate()
-            return np.sort(
-                samples.compute_max_logits(head, measured) - samples.compute_max_logits(head, absent)
-            )
-
-        get_base_gaps = cache(lambda: compute_gaps(read_base()))
-
         def compute_shift() -> float:
-            base_count, gaps = int(np.count_nonzero(get_base_gaps() < 0)), compute_gaps(head)
+            gaps = simulate().compute_gaps(head, measured, absent)
+            base_count = round(self.base_share * gaps.size)
             low, high = (int(fraction * gaps.size) for fraction in parameters.absent_share_limits)
             max_count = min(max(base_count, low, int(max_share * gaps.size)), gaps.size - 1)
             min_shift = gaps[min(base_count, high) - 1] if base_count else -np.inf
-            return float(min(max(min_shift, 0), gaps[max_count]))
+            return float(min((1 - blend.absent_weight) * max(min_shift, 0), gaps[max_count]))
 
         if not self.has_unit_rows:
             head[1][absent] += shared.get_float(compute_shift)
@@ -303,8 +303,24 @@ def create_anchors(
         return weight, base_bias
 
     accuracy = shared.get_float(partial(estimate_base_accuracy, inputs))
+
+    def measure_share() -> float:
+        if not is_absent.any():
+            return 0.0
+        samples = _SimulatedSamples(classes, parameters.simulated_sample_count)
+        gaps = samples.compute_gaps(read_base(), classes.measured_classes, np.flatnonzero(is_absent))
+        return np.count_nonzero(gaps < 0) / gaps.size
+
     error_weight = shared.get_float(lambda: reliability == 1 or not is_absent.any())
-    anchor = Anchor(read_base, is_absent[outputs], reliability, accuracy, spec.has_unit_rows, error_weight)
+    anchor = Anchor(
+        read_base,
+        is_absent[outputs],
+        reliability,
+        accuracy,
+        spec.has_unit_rows,
+        error_weight,
+        shared.get_float(measure_share),
+    )
     if move is None:
         return anchor, anchor
     sample = subset.select_sample(rivals, parameters.large_sample_size)
