@@ -12,7 +12,7 @@ from torch import nn
 import fedmerge
 import fedmerge.jax
 import fedmerge.torch
-from fedmerge.formats.update_schema import get_kronecker_keys
+from fedmerge.formats.update_schema import INPUT_SCALE_KEY, get_kronecker_keys
 from fedmerge.jax.estimation import ImportanceEstimator, Samples
 from fedmerge.member.drift import DriftState
 from fedmerge.torch.model.state import copy_model_arrays
@@ -123,7 +123,7 @@ def test_member_joins_pytorch_members_through_restarts_and_catalog_changes(creat
             correction = DriftState.load(member.client.get_state_path("drift.safetensors")).corrections[
                 "0.weight"
             ]
-            updates, _ = optimizer.update(jax.tree.map(jnp.zeros_like, parameters), state)
+            updates, _ = optimizer.update(jax.tree.map(lambda p: jnp.full_like(p, 1e-12), parameters), state)
             assert correction.any() and np.allclose(12 * updates["0.weight"], correction)
         compute_gradients = jax.jit(
             jax.grad(lambda p, x, y, t=training: t.compute_loss(apply_perceptron(p, x), y))
@@ -182,3 +182,34 @@ def test_round_from_before_a_rollback_is_moved_onto_it(create_federation, tmp_pa
     update = fedmerge.Update.load(member.client.get_state_path("update.safetensors"))
     assert update.base_version == rollback.number
     np.testing.assert_allclose(update.tensors["0.weight"], alliance.read_weight(1) + 0.005, atol=1e-6)
+
+
+def test_layer_that_the_optimizer_freezes_is_uploaded_unchanged(create_federation, tmp_path):
+    alliance = Alliance(create_federation, tmp_path, CLASS_NAMES)
+    member = create_member(alliance)[0]
+    labels = {name: name[0] for name in ("0.weight", "0.bias", "2.weight", "2.bias")}
+    for first_layer in (optax.sgd(0.1), optax.set_to_zero()):
+        training = member.start_round()
+        optimizer = training.wrap_optimizer(
+            optax.partition({"0": first_layer, "2": optax.sgd(0.1)}, labels), 1
+        )
+        parameters = training.parameters
+        updates, _ = optimizer.update(jax.tree.map(jnp.ones_like, parameters), optimizer.init(parameters))
+        receipt = member.finish_round(optax.apply_updates(parameters, updates))
+        update = fedmerge.Update.load(member.client.get_state_path("update.safetensors"))
+        for index in (1, 2, 3):
+            alliance.upload(index, class_names=CLASS_NAMES)
+        member.client.wait_for_version(receipt)
+    assert update.omitted_names == {"0.weight", "0.bias"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The scale of the raw inputs gets the update rejected."
+)
+def test_normalization_inside_apply_reports_no_other_input_scale():
+    model, images = create_torch_model(), torch.randn(64, 3, 6, 6)
+    spec, tensors = fedmerge.torch.derive_spec(model, images[:2]), copy_model_arrays(model)
+    samples = Samples(60 * images.permute(0, 2, 3, 1).numpy(), np.arange(64) % 3)
+    estimator = ImportanceEstimator(lambda t, x: apply_network(t, x / 60), spec, "diagonal", tensors, samples)
+    arrays = estimator.compute_arrays(tensors, tensors, np.random.default_rng(0), 1)
+    assert arrays.get(INPUT_SCALE_KEY, 1) == pytest.approx(1, abs=0.2)

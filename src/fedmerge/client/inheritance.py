@@ -35,6 +35,10 @@ def inherit_training_state(directory: Path, other_directories: Sequence[Path]) -
         for other in other_directories:
             if (other / "noise-seed").exists() and not (directory / "noise-seed").exists():
                 _copy_file(other / "noise-seed", directory / "noise-seed")
+            # Without the sketch of an earlier change, a merge after a rollback would get noise.
+            for path in (*other.glob("uploads/*.sketch"), *other.glob("uploads/*.json")):
+                if not (target := directory / path.relative_to(other)).exists():
+                    _copy_file(path, target)
         seen_digests = seen_path.read_text().split() if seen_path.exists() else []
         digests = {
             path: digest

@@ -1,5 +1,6 @@
 """One round of a JAX member, without a cluster: starting point, loss, optimizer and update."""
 
+from copy import deepcopy
 from typing import Any
 
 import jax
@@ -63,6 +64,7 @@ class Round:
                 if (step := mean_step.read_change(name)) is not None:
                     change = momentum * self._arrange_classes(name, step, mean_step)
                     self.parameters[name] = (parameter + change).astype(parameter.dtype)
+        self._start_parameters = {} if mean_step is None else deepcopy(self.parameters)
         age_factor = drift.compute_age_factor(version.number)
         self._corrections = {
             name: age_factor * self._arrange_classes(name, array, drift.corrections)
@@ -106,8 +108,11 @@ class Round:
                 message = "The optimizer needs a dictionary with the names of Round.parameters."
                 raise InvalidInputError("invalid_argument", message)
             fraction = (step < step_count) / step_count
+            # A parameter without an update is frozen.
             return {
-                name: (update + fraction * self._corrections.get(name, 0)).astype(update.dtype)
+                name: (update + fraction * jnp.any(update) * self._corrections.get(name, 0)).astype(
+                    update.dtype
+                )
                 for name, update in updates.items()
             }, step + 1
 
@@ -117,9 +122,12 @@ class Round:
     def create_update(
         self, trained: Tensors, noise_seed: int, newer: NewerBase | None = None
     ) -> tuple[Update, DriftState]:
-        """A tensor that ``trained`` lacks keeps the version's value. The change is moved onto ``newer``."""
+        """An untrained or absent tensor keeps the version's value. The change is moved onto ``newer``."""
         spec, base = self.spec, self._base
         tensors = {**base, **{name: np.array(tensor) for name, tensor in trained.items()}}
+        for name, start in self._start_parameters.items():
+            if np.array_equal(tensors[name], start):  # The merge would count its momentum as a change.
+                tensors[name] = base[name]
         for tensor in spec.tensors:  # JAX narrows 64-bit types.
             tensors[tensor.name] = tensors[tensor.tied_to or tensor.name].astype(
                 NUMPY_DTYPES[tensor.dtype], copy=False
