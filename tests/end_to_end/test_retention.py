@@ -1,6 +1,7 @@
 """``--keep-inputs`` and ``--keep-versions`` bound the disks, and remove nothing that is still needed."""
 
 import asyncio
+import shutil
 import time
 from functools import cache, partial
 
@@ -12,7 +13,9 @@ from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.retention import read_retention
 from fedmerge.storage.object_index import ObjectIndex
 from tests.end_to_end.test_deletion import list_stored_ids
+from tests.end_to_end.test_differencing import History
 from tests.history.workload import FederationSettings
+from tests.support import recovery
 from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
@@ -97,3 +100,25 @@ def test_versions_keep_the_tensors_that_they_share_with_removed_ones(start_clust
     wait_for_deleted_files(cluster, federation)
     cluster.restart(*cluster.nodes)
     assert all(federation.clients["member-01"].download_model(number).exists() for number in range(6, 11))
+
+
+def test_blinded_upload_returns_its_receipt_after_the_removal_of_its_base(shared_cluster, tmp_path):
+    history = History(shared_cluster, tmp_path, 0, member_count=3)
+    history.run_round()
+    history.undo_merges(1)
+    client, base_version = history.clients[0], history.ancestry[0]
+    update = recovery.create_update(recovery.BASE, history.changes[0, 1], base_version)
+    receipt = client.upload(update)
+    assert receipt.digest != update.digest
+    for member in (1, 2):
+        history.clients[member].upload(
+            recovery.create_update(recovery.BASE, history.changes[member, 1], base_version)
+        )
+    history.ancestry.append(client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS).number)
+    for _ in range(4):
+        history.run_round()
+        history.operator.approve_version(history.ancestry[-1])
+    history.operator.change_retention(keep_versions=5)
+    assert wait_until(lambda: list_removed_versions(history.federation)) == [0, 1, 2]
+    shutil.rmtree(client.get_state_path("models"))
+    assert client.upload(update) == receipt

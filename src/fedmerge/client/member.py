@@ -88,7 +88,12 @@ class Client(BaseClient):
                 f"update is a {type(update).__name__}; expected an Update or its path. {CREATE_UPDATE_HINT}",
             )
         changes, sketch = RepeatedChanges(self), UploadSketch(self, update)
-        form, headers = changes.restore_blinding(update), dict[str, str]()
+        try:
+            form, headers = changes.restore_blinding(update), dict[str, str]()
+        except ConflictError as error:  # The noise needs the base, but an earlier receipt does not.
+            if error.code != "version_removed" or (receipt := self._find_blinded_receipt(update)) is None:
+                raise
+            return receipt
         while True:
             source_digest = None if form.digest == update.digest else update.digest
             if (origin := UploadOrigin(source_digest=source_digest, training=training)).identifiers:
@@ -101,6 +106,17 @@ class Client(BaseClient):
             versions = self._list_chain(latest, 0) if (latest := self.get_latest_version()) else []
             form = changes.blind_update(update, [version.manifest for version in reversed(versions)])
             headers = {BLINDED_HEADER: "true"}
+
+    def _find_blinded_receipt(self, update: "Update") -> Receipt | None:
+        """Send only the descriptor, because the tensors of ``update`` have no noise."""
+        origin = UploadOrigin(source_digest=self.get_uploaded_digest(update.digest))
+        with add_request_headers({ORIGIN_HEADER: origin.model_dump_json(exclude_none=True)}):
+            status = self.transport.fetch_document(
+                "start_upload", UploadStatus, update.describe(), federation=self.federation
+            )
+        if status.receipt is not None:
+            self._evidence.keep_receipt(status.receipt, self.credentials.member, None)
+        return status.receipt
 
     def get_uploaded_digest(self, update_digest: str) -> str:
         """Return the digest that receipts and manifests give an update, to which ``upload`` can add noise."""
