@@ -1,11 +1,16 @@
 """An archive in an S3 bucket. It uses only the given credentials, and never looks for others."""
 
+import os
+import ssl
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from http import HTTPStatus
 
 import boto3
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
+from botocore.parsers import ResponseParserError
+from urllib3.exceptions import HTTPError
 
 from fedmerge.archive.backend import Backend
 from fedmerge.protocol.archive_messages import S3Access
@@ -30,7 +35,10 @@ class S3Backend(Backend):
         with _convert_errors():
             session = boto3.Session(access.access_key_id, access.secret_access_key, region_name=access.region)
             endpoint_url = access.endpoint_url and str(access.endpoint_url)
-            self._client = session.client("s3", endpoint_url=endpoint_url, config=_CONFIG)
+            # By default botocore trusts only its own list of CAs, which lacks a company's.
+            has_bundle = any(map(os.getenv, ("AWS_CA_BUNDLE", "REQUESTS_CA_BUNDLE")))
+            ca_path = None if has_bundle else ssl.get_default_verify_paths().cafile
+            self._client = session.client("s3", endpoint_url=endpoint_url, verify=ca_path, config=_CONFIG)
 
     def prepare_location(self) -> None:
         if self._get_versioning_status() == "Enabled":
@@ -39,7 +47,12 @@ class S3Backend(Backend):
     def _get_versioning_status(self) -> str | None:
         """Return ``None`` if the bucket has never had versioning."""
         with _convert_errors():
-            return self._client.get_bucket_versioning(Bucket=self._bucket).get("Status") or None
+            try:
+                return self._client.get_bucket_versioning(Bucket=self._bucket).get("Status") or None
+            except ClientError as error:
+                if error.response["ResponseMetadata"]["HTTPStatusCode"] != HTTPStatus.NOT_IMPLEMENTED:
+                    raise
+                return None
 
     def write_file(self, name: str, content: bytes) -> None:
         with _convert_errors():
@@ -99,5 +112,5 @@ def _convert_errors() -> Iterator[None]:
     except ClientError as error:
         is_absent = error.response.get("Error", {}).get("Code") == "NoSuchKey"
         raise (FileNotFoundError if is_absent else OSError)(str(error)) from error
-    except (BotoCoreError, ValueError) as error:
+    except (BotoCoreError, HTTPError, ResponseParserError, ValueError) as error:
         raise OSError(str(error)) from error
