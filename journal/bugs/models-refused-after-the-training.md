@@ -8,4 +8,4 @@
 | An untrained MobileNetV2 ended in SciPy's `ValueError`. | The float32 products of its tiny features underflowed, which gave negative variances. | Such features count as constant. |
 | Without an initial model, a head with one column per class raised `wrong_shape`. | The member's own rows were cut on axis 0. | They are cut on the class axis. |
 
-**Tests.** The last three of `tests/torch/test_round_trainer.py`.
+**Tests.** In `tests/torch/test_round_trainer.py`, those of averaged heads, underflow and columns.

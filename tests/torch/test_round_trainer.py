@@ -9,7 +9,7 @@ from torch.nn import functional
 from fedmerge import Client, FedmergeError, read_model
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.importance.class_statistics import ClassStatistics
-from fedmerge.torch import derive_spec
+from fedmerge.torch import Member, derive_spec
 from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
 from fedmerge.torch.model.state import copy_model_arrays
 from tests.torch.stream_training import (
@@ -116,3 +116,15 @@ def test_feature_map_is_finite_if_the_products_of_the_base_features_underflow():
     statistics.add_samples(features, labels, 2 * base_features)
     arrays = statistics.compute_arrays()
     assert all(np.isfinite(array.astype(np.float32)).all() for array in arrays.values())
+
+
+def test_load_version_in_the_round_loop_uploads_the_training_first(create_federation, tmp_path):
+    federation, model = CatalogFederation(create_federation, tmp_path), create_model()
+    member = Member(federation.paths[0], model, BATCHES, class_names=CLASS_NAMES)
+    for _ in member.iterate_rounds(round_count=1):
+        with pytest.raises(FedmergeError, match="after the training"):
+            member.load_version()
+        member.attach_optimizer(optimizer := torch.optim.AdamW(model.parameters()))
+        train_batches(member, model, optimizer, BATCHES)
+        member.load_version()
+    assert member.client.get_status().accepted_members == ("member-00",)

@@ -335,12 +335,18 @@ class Member:
         """Load a version for production, by default the best approved one. It ends a round in progress.
 
         ``personalize`` fits the version to the member's own data and class mix, with no exchange.
-        If the cluster does not answer within 10 s, the version comes from the cache.
+        If the cluster does not answer within 10 s, the version comes from the cache. In the body of
+        ``iterate_rounds``, the call uploads the round's training first.
         """
         if self._trainer.loss_function is not None:
             refuse_classifier_options(personalize=personalize)
         if personalize or any(map(is_sharded_module, self._model.modules())):
             self._training.refuse_destroyed_group()
+        if self._context.loop_timeout is not None and self._training.is_in_round:
+            if not ((schedule := self._trainer.hooks.schedule) and schedule.step_count):
+                message = "load_version would end the round of iterate_rounds; call it after the training."
+                raise InvalidInputError("invalid_argument", message)
+            self._finish_unattended_round()
         self._training.end_round()
         self._release_idle_directory()
         loaded, self._instructions = self._deployment.load_version(version, personalize)
