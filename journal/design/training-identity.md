@@ -36,8 +36,8 @@ The move onto a newer version needs a download, and the importance must be measu
 | Save only the weights, and create the update later | A later process has neither the round's samples nor, with other ranks, their counts. Not built. |
 | **Save the update for its own base, and replace it if a newer version exists** | Chosen. A late member estimates its importance twice. |
 
-A kill between the two saves leaves an update whose base may be too old. So the record keeps the unfinished round until the second
-step has ended, and that refusal returns the member to its checkpoint. Both saves are staged in a directory that is named after
+A kill between the two saves leaves an update whose base may be too old. So the record keeps the unfinished round until the
+receipt, and that refusal returns the member to its checkpoint. Both saves are staged in a directory that is named after
 the digest, and the record commits them.
 
 ## What ends a training

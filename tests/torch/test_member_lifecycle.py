@@ -82,7 +82,8 @@ def test_restart_without_the_receipt_does_not_undo_the_operators_action(
     assert ("round_cancelled" if is_cancelled else "rejected_by_operator") in caplog.text
 
 
-def test_checkpoint_of_a_rejected_training_is_refused(alliance):
+@pytest.mark.parametrize("code", ["invalid_checkpoint", "already_rejected"])
+def test_checkpoint_of_a_rejected_training_is_refused(alliance, code):
     def start_process():
         (member := create_member(alliance.paths[0])).start_round()
         member.attach_optimizer(optimizer := torch.optim.SGD(member.model.parameters(), 0.1))
@@ -95,12 +96,14 @@ def test_checkpoint_of_a_rejected_training_is_refused(alliance):
     assert start_process()[0].training_id == training_id
     first.finish_round()
     alliance.operator.reject_input("member-00", round_number=1)
+    if code == "already_rejected":  # As on another machine.
+        shutil.rmtree(first.client.get_state_path(""))
     second, optimizer = start_process()
+    assert second.training_id != training_id
     second.model.load_state_dict(first.model.state_dict())
     optimizer.load_state_dict(optimizer_state)
-    with raises_code("invalid_checkpoint"):
+    with raises_code(code):
         second.finish_round()
-    assert second.training_id != training_id
 
 
 def test_update_is_saved_before_any_request_and_survives_a_crash_in_its_replacement(alliance, monkeypatch):
@@ -129,6 +132,32 @@ def test_round_continues_if_its_saved_update_missed_the_move_to_a_newer_base(all
     assert (restarted.start_round().number, restarted.training_id) == (0, training_id)
     restarted.model.load_state_dict(member.model.state_dict())
     assert restarted.finish_round().round == 4
+
+
+def test_round_continues_if_the_version_that_its_update_was_moved_onto_is_withdrawn(alliance):
+    member = train_member(alliance.paths[3])
+    training_id = member.training_id
+    alliance.run_round(range(3))
+    assert create_unsent_update(member).base_version == 1
+    alliance.operator.roll_back(0, round_number=2)
+    restarted = create_member(alliance.paths[3])
+    assert (restarted.start_round().number, restarted.training_id) == (0, training_id)
+
+
+def test_round_from_own_weights_is_not_continued_once_its_base_is_too_old(
+    create_federation, tmp_path, monkeypatch
+):
+    spec = fedmerge.torch.derive_spec(create_model(), CENTERS)
+    federation = create_federation(2, spec=spec, quorum=1)
+    path, other_path = federation.config_paths.values()
+    train_member(path)
+    for number in (1, 2):
+        train_member(other_path).finish_round()
+        federation.operator.change_round(deadline_seconds=0.001, round_number=number)
+        federation.operator.wait_for_newer_version(number - 1, DEFAULT_TIMEOUT_SECONDS)
+    assert create_member(path).start_round() is None
+    monkeypatch.setattr("fedmerge.member.lifecycle.MAX_BASE_AGE_SECONDS", 0)
+    assert create_member(path).start_round().number == 2
 
 
 def test_saved_update_follows_a_rollback_to_its_base(alliance):
@@ -229,6 +258,34 @@ def test_loop_saves_in_an_outage_and_outlasts_a_restore(start_cluster, tmp_path,
     assert numbers[0] == 1 < numbers[1]
     assert "unknown_base_version" in caplog.text
     assert list_accepted_members(alliance) == ("member-00",)
+
+
+def test_update_is_sent_again_if_a_recovery_cancels_its_round(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    alliance = Alliance(partial(start_federation, cluster, tmp_path), tmp_path)
+    alliance.upload(0)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    delete_commit_logs(cluster)
+    revert_to_backup(cluster, tmp_path / "backup")
+    for index in (1, 2, 3):
+        alliance.upload(index)
+    assert len(create_member(alliance.paths[0]).start_round().manifest.inputs) == 4
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=fedmerge.IntegrityError,
+    reason="A cluster without a version has no manifest that could declare the loss of earlier ones.",
+)
+def test_loop_outlasts_a_restore_that_loses_every_version(start_cluster, tmp_path):
+    cluster, spec = start_cluster(node_count=2), fedmerge.torch.derive_spec(create_model(), CENTERS)
+    (path,) = start_federation(cluster, tmp_path, 1, spec=spec).config_paths.values()
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    train_member(path).finish_round()
+    assert create_member(path).start_round().number == 1
+    delete_commit_logs(cluster)
+    revert_to_backup(cluster, tmp_path / "backup")
+    assert next(create_member(path).iterate_rounds(DEFAULT_TIMEOUT_SECONDS)).number > 1
 
 
 def test_update_is_sent_again_after_a_restore_without_any_version(start_cluster, tmp_path):

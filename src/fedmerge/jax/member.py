@@ -138,7 +138,6 @@ class Member:
         self._round = None
         if (newer := self._lifecycle.fetch_newer_base(self._plan)) is not None:
             self._state.replace_update(*current.create_update(tensors, noise_seed, newer))
-        self._state.discard_unfinished_round()
 
     def finish_round(self, tensors: Tensors) -> Receipt:
         """Create, save and upload the update of the trained ``tensors``. Others keep the version's values.

@@ -6,6 +6,7 @@ error leaves it pending. See journal/design/training-identity.md.
 
 import logging
 import secrets
+import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -32,6 +33,7 @@ from fedmerge.member.recipe import LARGE_DISCOUNT
 from fedmerge.member.state import MemberRecord, MemberState, UnfinishedRound
 from fedmerge.protocol.messages import ALREADY_REJECTED_CODE, Receipt, Training
 from fedmerge.protocol.operator_messages import VersionOverview
+from fedmerge.rounds.lifecycle import MAX_BASE_AGE_SECONDS
 
 logger = logging.getLogger("fedmerge")
 
@@ -89,6 +91,13 @@ def _is_base_gone(versions: Sequence[VersionOverview], number: int, digest: str 
     return not is_kept or is_base_undone(versions, number)
 
 
+def _is_own_start_too_old(versions: Sequence[VersionOverview]) -> bool:
+    """Whether the cluster refuses base 0. Without a base model, no change can move onto a newer version."""
+    times = [item.published_at.timestamp() for item in versions if item.restores_version is None]
+    is_expired = len(times) > 1 and times[0] < time.time() - MAX_BASE_AGE_SECONDS
+    return is_expired or any(item.is_removed for item in versions)
+
+
 class TrainingLifecycle:
     """The caller owns ``state``. Each method can be repeated after an error or a crash."""
 
@@ -138,21 +147,16 @@ class TrainingLifecycle:
             return None
         client, number, revision = self._client, started.base_version, started.training_config_revision
         with suppress(NotFoundError):  # A restore has lost the spec or the configuration.
-            spec, versions, current_spec = (
-                client.get_spec(started.spec_digest),
-                client.list_versions(),
-                client.get_spec(),
-            )
+            spec, versions = client.get_spec(started.spec_digest), client.list_versions()
             if not (
                 _is_base_gone(versions, number or 0, started.base_digest)
-                or bool(spec.class_names) != bool(current_spec.class_names)
+                or (number is None and _is_own_start_too_old(versions))
+                or bool(spec.class_names) != bool(client.get_spec().class_names)
                 or self._has_other_upload(number or 0)
             ):
-                base = (
-                    None
-                    if number is None
-                    else client.get_version(resolve_base_number(versions, number, started.base_digest))
-                )
+                base = None
+                if number is not None:
+                    base = client.get_version(resolve_base_number(versions, number, started.base_digest))
                 config = client.get_training_config(revision=revision) if revision else TrainingConfig()
                 return RoundPlan(spec, base, config, started.training_id, True)
         logger.warning(
@@ -176,12 +180,10 @@ class TrainingLifecycle:
     ) -> None:
         """Save the first update of ``plan``. It sends no request, unless another ``Member`` has saved one."""
         record, training_id = self._state.read_record(), plan.training_id
+        if (receipt := record.get_pending_receipt()) and self._client.get_upload(receipt).state != "rejected":
+            raise _create_duplicate_error()
         if record.training and record.training.id == training_id:
-            if (receipt := record.get_pending_receipt()) and self._client.get_upload(
-                receipt
-            ).state != "rejected":
-                raise _create_duplicate_error()
-            training_id = None  # Both continued one unfinished round, but each has trained on its own.
+            training_id = None  # The program has trained on after that update's end.
         training = Training(
             id=training_id or secrets.token_hex(32), start_version=plan.base.number if plan.base else 0
         )
@@ -243,7 +245,7 @@ class TrainingLifecycle:
                 if self._is_refusal(error, update):
                     self._state.record_refusal(
                         is_faulty=error.code in (ALREADY_REJECTED_CODE, "rejected_by_operator"),
-                        is_resumable=error.code in _STALE_BASE_CODES,
+                        is_resumable=error.code in _STALE_BASE_CODES and update.base_digest is not None,
                     )
                 raise
             self._state.record_receipt(receipt)

@@ -50,7 +50,7 @@ class MemberRecord(StoredRecord):
     """``update_digest`` is that of the last update. It is pending until it is merged or rejected.
 
     With ``is_refused``, only another ``finish_round`` sends it again. ``unfinished_round`` remains beside a
-    pending update until that is known to have a base which the cluster accepts.
+    pending update until its receipt, because a checkpoint can replace an update whose base is refused.
     """
 
     model_config = ConfigDict(serialize_by_alias=True)

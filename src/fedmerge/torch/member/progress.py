@@ -41,10 +41,11 @@ class ProgressTracker:
         self._trainer, self._data, self._ranks, self._settings = trainer, data, ranks, settings
         self._starting_weights = WeightExcerpt(trainer.model)
         self.base_name = _name_base(start)
+        self.training_id = settings.training_id
         self.is_lost = False
 
     def get_empty_progress(self) -> RoundProgress:
-        return RoundProgress(base=self.base_name, training_id=self._settings.training_id)
+        return RoundProgress(base=self.base_name, training_id=self.training_id)
 
     def get_progress(self) -> RoundProgress:
         """Return the progress for a checkpoint."""
@@ -53,7 +54,7 @@ class ProgressTracker:
         estimated_counts, trained_counts = self._data.name_counts()
         return RoundProgress(
             base=self.base_name,
-            training_id=self._settings.training_id,
+            training_id=self.training_id,
             rate_sums={} if schedule is None else schedule.rate_sums,
             step_counts={} if schedule is None else schedule.step_counts,
             estimated_counts=estimated_counts,
@@ -116,4 +117,5 @@ class ProgressTracker:
                 "the round's progress. This round and the next get no drift correction."
             )
             self.is_lost, self._trainer.hooks.schedule = True, None
-        self._checkpoint = None
+        if is_trained and progress.training_id:  # The checkpoint can come from another state directory.
+            self.training_id = progress.training_id

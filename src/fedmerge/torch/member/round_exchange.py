@@ -2,6 +2,7 @@
 
 import logging
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
@@ -133,7 +134,8 @@ class RoundExchange:
         """Save the update for the base that the training started from."""
         if self._created is None:  # After a failure to save it, the update exists already.
             self._created = self._create_update(create_update, None, self._started.reference_inputs)
-        self.lifecycle.save_update(self._started.plan, *self._created, self._training.get_trained_counts())
+        plan = replace(self._started.plan, training_id=self._training.get_trained_id())
+        self.lifecycle.save_update(plan, *self._created, self._training.get_trained_counts())
         self._saved_update, self._created = self._created[0], None
 
     def refresh_update(self, create_update: UpdateFactory) -> None:
@@ -149,7 +151,6 @@ class RoundExchange:
             update, drift = self._create_update(create_update, version, inputs or saved_inputs)
             self._state.replace_update(update, drift)
             self._saved_update = update
-        self._state.discard_unfinished_round()
 
     def _create_update(
         self, create_update: UpdateFactory, newer: NewerVersion | None, reference_inputs: Path | None

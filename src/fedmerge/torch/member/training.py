@@ -126,6 +126,10 @@ class LocalTraining:
         self._data = TrainingData(self._model, self.source, spec, self._ranks)
         self._data.add_previous_counts(previous_counts)
 
+    def get_trained_id(self) -> str | None:
+        """Return the id of the training that the model's weights come from."""
+        return None if self._round is None else self._round.progress.training_id
+
     def get_trained_counts(self) -> NamedCounts:
         return self._data.name_counts()[1]
 
