@@ -1,6 +1,5 @@
 """The copies of a model that a script keeps for EMA or SWA. They must follow it into and out of a round."""
 
-import re
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
@@ -8,37 +7,21 @@ import torch
 from torch import Tensor, nn
 from torch.utils.data import DataLoader, Dataset
 
+from fedmerge.integrations.label_rows import LabelOrder, add_loading_hooks, list_class_axes, select_label_rows
 from fedmerge.torch import Member
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.member.label_hook import add_label_hook, remove_label_hook
 from fedmerge.torch.member.label_logits import (
     add_logit_hook,
-    find_label_rows,
     has_logit_hook,
     remove_logit_hooks,
 )
 from fedmerge.torch.member.round_state import CurrentRound
-from fedmerge.torch.model.classifier_rows import get_recorded_classes
-from fedmerge.torch.model.state import copy_model_arrays, load_model, unwrap_model
+from fedmerge.torch.model.state import copy_model_arrays, load_model
 
 _MAX_SEARCH_DEPTH = 4
 _MAX_CONTAINER_SIZE = 10_000
 _COPY_ATTRIBUTE = "_fedmerge_is_copy"  # After a round, a copy no longer equals the model.
-
-
-def list_class_axes(model: nn.Module) -> dict[str, int]:
-    """Return the axis of the classes in each tensor that has one, including peft's unused original."""
-    with unwrap_model(model) as root:
-        names = get_recorded_classes(root)[1]
-    originals = {re.sub(r"modules_to_save\.\w+", "original_module", name): name for name in names}
-    return {key: names.get_axis(name) for key, name in (*originals.items(), *zip(names, names, strict=True))}
-
-
-def select_label_rows(tensor: Tensor, axis: int, mapping: ClassMapping) -> Tensor:
-    """Return the rows of the member's labels. A class that the catalog lacks gets the mean row."""
-    rows = find_label_rows(mapping).to(tensor.device)
-    padded = torch.cat([tensor.detach(), tensor.detach().mean(dim=axis, keepdim=True)], dim=axis)
-    return padded.index_select(axis, rows % padded.shape[axis])
 
 
 def restore_label_order(model: nn.Module, mapping: ClassMapping | None) -> None:
@@ -121,7 +104,7 @@ class ModelCopies:
             if named := _name_tensors(item, self._model, tensors):
                 yield item, named
 
-    def load_starting_point(self, current: CurrentRound) -> None:
+    def load_starting_point(self, current: CurrentRound, order: LabelOrder | None) -> None:
         """Give each copy the model's weights, and the logits of the member's labels."""
         tensors = self._model.state_dict()
         for item, named in self._copies:
@@ -131,6 +114,8 @@ class ModelCopies:
                 remove_label_hook(item)
                 load_model(item, copy_model_arrays(self._model), spec=current.spec)
                 add_logit_hook(item, current.spec, current.mapping)
+                if order is not None:
+                    add_loading_hooks(item, order)
                 if current.mapping is not None and current.spec.head is not None:
                     add_label_hook(item, current.mapping)
             else:

@@ -8,12 +8,15 @@ from typing import Any
 from torch import nn
 
 from fedmerge.client import Client
-from fedmerge.errors import InvalidInputError
+from fedmerge.errors import ConflictError, InvalidInputError
+from fedmerge.integrations.label_rows import LabelOrder, add_loading_hooks, find_label_order
 from fedmerge.integrations.model_copies import ModelCopies, restore_label_order
 from fedmerge.protocol.messages import Receipt
 from fedmerge.torch import Member
 from fedmerge.torch.member.label_logits import LogitHook
+from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.round_state import CurrentRound
+from fedmerge.torch.member.scoring import prepare_baseline
 
 logger = logging.getLogger("fedmerge")
 
@@ -34,6 +37,7 @@ class ScriptRound:
         self._owns_round = self._may_have_checkpoint = self._is_checked = False
         self._copies: ModelCopies | None = None
         self._hook: LogitHook | None = None
+        self.is_marked_finished = False
 
     @property
     def current(self) -> CurrentRound | None:
@@ -43,6 +47,9 @@ class ScriptRound:
         """``defaults`` create the arguments that the library knows, unless ``options`` has them."""
         if not isinstance(self.config, Member) and not (self.current and self._owns_round):
             options = {name: create() for name, create in defaults.items() if name not in self.options}
+            # The next round's Member needs the baseline's weights too.
+            if self.options.get("baseline_model") is model:
+                self.options["baseline_model"] = prepare_baseline(model, model)
             config = self.config if self.member is None else self.member.client
             self.member = Member(config, model, **options, **self.options)
 
@@ -52,6 +59,7 @@ class ScriptRound:
         ``requested`` is the script's checkpoint, True for the latest, or None. ``find_checkpoint`` returns
         one that ``accepts_checkpoint``. Without one, an unfinished round restarts from the latest version.
         """
+        self.is_marked_finished = False
         self._load_round(holders, bool(requested))
         selected = find_checkpoint() if requested else None
         if requested and selected is None and self._may_have_checkpoint and self._owns_round:
@@ -64,6 +72,10 @@ class ScriptRound:
             )
         return selected
 
+    def start_trial(self, holders: Sequence[Any]) -> None:
+        """Prepare a run that uploads nothing. It must not discard an unfinished round's checkpoints."""
+        self._load_round(holders, has_checkpoint=True)
+
     def _load_round(self, holders: Sequence[Any], has_checkpoint: bool) -> None:
         member = self.member
         assert member is not None
@@ -75,8 +87,11 @@ class ScriptRound:
         current = self.current
         assert current is not None
         self._may_have_checkpoint, self._is_checked = is_repeated or current.is_continued, False
-        self._hook = member.adapt_logits()
-        self._copies.load_starting_point(current)
+        self._hook, order = member.adapt_logits(), find_label_order(member.model)
+        if current.mapping is not None and order is None:
+            path = member.client.get_state_path("label-rows.txt")
+            add_loading_hooks(member.model, order := LabelOrder(current.mapping, path, current.is_continued))
+        self._copies.load_starting_point(current, order)
 
     def accepts_checkpoint(self, training_name: str | None) -> bool:
         """Whether a checkpoint that was saved with ``CurrentRound.training_name`` belongs to this round."""
@@ -105,7 +120,25 @@ class ScriptRound:
             )
         self._is_checked = True
 
-    def finish_round(self) -> None:
+    def end_training(self, interruption: str | None) -> None:
+        """Finish the round, unless ``interruption`` describes a stop before the end of the training.
+
+        The script would finish a round that it has started, so only an error keeps that one unfinished.
+        """
+        is_finished = interruption is None or self.is_marked_finished
+        if any(RankGroup().run_on_all_ranks(lambda: is_finished)):
+            self._finish_round()
+            return
+        message = (
+            f"The training stopped {interruption}, so the round stays unfinished and nothing is uploaded. "
+            "Resume from the checkpoint. If that stop ends the training, call the callback's "
+            "mark_training_finished() where the script requests it."
+        )
+        if not self._owns_round:
+            raise ConflictError("training_interrupted", message)
+        logger.warning(message)
+
+    def _finish_round(self) -> None:
         """Upload the update, and give the script its own classifier back."""
         assert self.member is not None and self._copies is not None
         if not self._owns_round or (current := self.current) is None:

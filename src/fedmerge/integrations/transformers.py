@@ -1,39 +1,21 @@
 """A federation's round around ``transformers.Trainer.train``."""
 
 import copy
-import os
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Any
 
-from transformers import PreTrainedModel, Trainer, TrainerCallback
-from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
+from transformers import EarlyStoppingCallback, Trainer, TrainerCallback
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.integrations.script_round import MemberSource, ScriptRound
+from fedmerge.integrations.transformers_checkpoints import TrainerFiles
 from fedmerge.protocol.messages import Receipt
 from fedmerge.torch import Member
 from fedmerge.torch.member.ranks import RankGroup
-from fedmerge.torch.model.classifier_rows import update_label_attributes
-from fedmerge.torch.model.state import unwrap_model
 
 __all__ = ["MemberCallback"]
-
-_ROUND_FILE_NAME = "fedmerge-round.txt"
-
-
-@contextmanager
-def _replace_method(instance: Any, name: str, method: Callable[..., Any]) -> Iterator[None]:
-    previous = vars(instance).get(name)
-    vars(instance)[name] = method
-    try:
-        yield
-    finally:
-        vars(instance).pop(name)
-        if previous is not None:
-            vars(instance)[name] = previous
 
 
 class MemberCallback(TrainerCallback):
@@ -60,7 +42,12 @@ class MemberCallback(TrainerCallback):
             raise InvalidInputError("invalid_argument", "config is a Member of another model than trainer's.")
         self._trainer, self._round = trainer, ScriptRound(config, options)
         self._initial_states: dict[str, tuple[Any, Any]] = {}
-        vars(trainer)["train"] = partial(self._run_round, trainer.train)
+        self._files, self._is_data_exhausted = TrainerFiles(trainer, self._round), False
+        # The body of a loop over rounds may add a callback to the same trainer in each round.
+        for previous in [item for item in trainer.callback_handler.callbacks if type(item) is type(self)]:
+            trainer.remove_callback(previous)
+        train = vars(trainer).setdefault("_fedmerge_train", trainer.train)
+        vars(trainer)["train"] = partial(self._run_round, train)
 
     @property
     def member(self) -> Member | None:
@@ -72,17 +59,30 @@ class MemberCallback(TrainerCallback):
         """The receipt of the last ``train`` call's update."""
         return self._round.receipt
 
+    def mark_training_finished(self) -> None:
+        """Declare that the stop which the script requests, as its own early stopping, ends the training."""
+        self._round.is_marked_finished = True
+
     def on_train_begin(self, *_: Any, **arguments: Any) -> None:
         self._round.attach_optimizers([arguments["optimizer"]])
+        self._select_evaluation_weights()  # A resumed round may have no epoch left.
+
+    def on_epoch_end(self, *_: Any, **__: Any) -> None:
+        self._select_evaluation_weights()
+
+    def _select_evaluation_weights(self) -> None:
+        """A schedule-free optimizer puts its result into the model. ``Trainer``'s next step undoes that."""
+        if callable(set_evaluation_mode := getattr(self._trainer.optimizer, "eval", None)):
+            set_evaluation_mode()
 
     def on_optimizer_step(self, *_: Any, **__: Any) -> None:
         self._round.check_first_step()
 
-    def on_save(self, args: Any, state: Any, *_: Any, **__: Any) -> None:
-        """Mark the checkpoint, which is complete by now, with its round."""
-        directory = Path(args.output_dir, f"{PREFIX_CHECKPOINT_DIR}-{state.global_step}")
-        if args.should_save and directory.is_dir() and (current := self._round.current):
-            (directory / _ROUND_FILE_NAME).write_text(current.training_name)
+    def on_epoch_begin(self, *_: Any, **__: Any) -> None:
+        self._is_data_exhausted = True
+
+    def on_step_begin(self, *_: Any, **__: Any) -> None:
+        self._is_data_exhausted = False
 
     def _run_round(
         self, train: Callable[..., Any], resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any
@@ -98,13 +98,43 @@ class MemberCallback(TrainerCallback):
         holders = [*(item for item in trainer.callback_handler.callbacks if item is not self), trainer]
         requested = resume_from_checkpoint or None
         requested = requested if requested in (None, True) else str(Path(requested))
-        find_checkpoint = partial(RankGroup().run_on_first_rank, partial(self._find_checkpoint, requested))
+        find_checkpoint = partial(
+            RankGroup().run_on_first_rank, partial(self._files.find_checkpoint, requested)
+        )
         checkpoint = self._round.start_round(holders, requested, find_checkpoint)
-        with _replace_method(trainer, "save_model", partial(self._save_catalog_model, trainer.save_model)):
+        self._files.convert_saved_models()
+        with self._files.mark_checkpoints():
             output = train(checkpoint, *args, **kwargs)
-        self._round.finish_round()
+        try:
+            self._round.end_training(self._describe_interruption())
+        finally:
+            if self._round.current is None:
+                self._files.stop_conversion()
         trainer.model_wrapped = trainer.model  # DistributedDataParallel has the round's classifier shape.
         return output
+
+    def _describe_interruption(self) -> str | None:
+        """Return None if the training has reached its last step, the end of its data or its early stop."""
+        state, control = self._trainer.state, self._trainer.control
+        if not state.global_step:
+            return "before its first step"
+        has_converged = any(
+            state.best_metric is not None
+            and item.early_stopping_patience_counter >= item.early_stopping_patience
+            for item in self._list_early_stopping_callbacks()
+        )
+        if not control.should_training_stop or state.global_step >= state.max_steps or has_converged:
+            return None
+        if self._is_data_exhausted:
+            return None
+        return f"at step {state.global_step} of {state.max_steps}"
+
+    def _list_early_stopping_callbacks(self) -> list[EarlyStoppingCallback]:
+        return [
+            item
+            for item in self._trainer.callback_handler.callbacks
+            if isinstance(item, EarlyStoppingCallback)
+        ]
 
     def _create_validation_loader(self) -> Any:
         dataset = self._trainer.eval_dataset
@@ -123,36 +153,6 @@ class MemberCallback(TrainerCallback):
             if item is not None:
                 item.load_state_dict(copy.deepcopy(state))
         trainer.model_wrapped = trainer.model
-
-    def _find_checkpoint(self, requested: Any) -> str | None:
-        """Return the requested checkpoint if it is this round's, and otherwise the round's latest, if any."""
-        markers = Path(str(self._trainer.args.output_dir)).glob(
-            f"{PREFIX_CHECKPOINT_DIR}-*/{_ROUND_FILE_NAME}"
-        )
-        candidates = sorted(markers, key=os.path.getmtime, reverse=True)
-        if requested is not True:
-            candidates.insert(0, Path(requested, _ROUND_FILE_NAME))
-        accepted = (p for p in candidates if p.is_file() and self._round.accepts_checkpoint(p.read_text()))
-        return next((str(path.parent) for path in accepted), None)
-
-    def _save_catalog_model(self, save_model: Callable[..., None], *args: Any, **kwargs: Any) -> None:
-        """During a round, the classifier has the catalog's rows, and the saved configuration names them."""
-        model, current = self._trainer.model, self._round.current
-        assert model is not None and current is not None
-        with ExitStack() as stack:
-            if isinstance(model, PreTrainedModel):
-                # Trainer loads its checkpoints without converting the tensor names of transformers 4 back.
-                save = partial(model.save_pretrained, save_original_format=False)
-                stack.enter_context(_replace_method(model, "save_pretrained", save))
-            if (mapping := current.mapping) is not None and current.spec.head is None:
-
-                def name_classes(names: tuple[str | None, ...]) -> None:
-                    with unwrap_model(model) as root:
-                        update_label_attributes(root, names, current.spec.class_tensor_names[0])
-
-                name_classes(mapping.row_names)
-                stack.callback(name_classes, mapping.label_names)
-            save_model(*args, **kwargs)
 
 
 def _find_unsupported_feature(trainer: Trainer) -> str | None:

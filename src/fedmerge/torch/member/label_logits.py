@@ -242,6 +242,10 @@ class LogitHook:
         return tree_map(lambda leaf: result if leaf is logits else leaf, output)
 
 
+class LoadingHook:
+    """The base of a pre-hook of ``load_state_dict`` that is valid only beside the model's ``LogitHook``."""
+
+
 def find_label_rows(mapping: ClassMapping) -> Tensor:
     """Return the row of each label, also of a retired class; -1 if the catalog lacks it."""
     return torch.tensor(find_rows(mapping.label_names, mapping.row_names), device="cpu")
@@ -274,3 +278,6 @@ def remove_logit_hooks(model: nn.Module) -> None:
         for key, hook in list(module._forward_hooks.items()):
             if isinstance(hook, LogitHook):
                 del module._forward_hooks[key]
+        for key, wrapper in list(module._load_state_dict_pre_hooks.items()):
+            if isinstance(getattr(wrapper, "hook", None), LoadingHook):
+                del module._load_state_dict_pre_hooks[key]

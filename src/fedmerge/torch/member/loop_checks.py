@@ -81,7 +81,8 @@ class LoopLossCheck:
 
     def _check_label_order(self, current: ActiveRound) -> None:
         """Refuse a loop that takes its labels for row indices, which would train other classes' rows."""
-        if not current.has_computed_loss and self.may_assume_label_order(current.start.spec):
+        is_mapped = current.has_computed_loss or current.logit_hook is not None
+        if not is_mapped and self.may_assume_label_order(current.start.spec):
             raise InvalidInputError(
                 "invalid_labels",
                 "The logits follow the catalog and not class_names, but this step did not use compute_loss. "

@@ -37,7 +37,7 @@ from fedmerge.torch.member.training_data import DataSource, NamedCounts, Trainin
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import convert_class_counts, extract_logits
 from fedmerge.torch.model.losses import LossFunction, refuse_classifier_options
-from fedmerge.torch.model.state import adopt_tensor_names, unwrap_model
+from fedmerge.torch.model.state import adopt_loss_buffers, adopt_tensor_names, unwrap_model
 
 logger = logging.getLogger("fedmerge")
 
@@ -123,6 +123,7 @@ class LocalTraining:
         self.end_round()
         self._last_rank_count = max(self._last_rank_count, self._ranks.size)
         adopt_tensor_names(self._model, spec.tensors_by_name)
+        adopt_loss_buffers(self._model, spec)
         self._data = TrainingData(self._model, self.source, spec, self._ranks)
         self._data.add_previous_counts(previous_counts)
 
@@ -212,7 +213,7 @@ class LocalTraining:
         if (current := self._round) is None:
             raise InvalidInputError("round_not_started", "Call start_round before adapt_logits.")
         if current.logit_hook is None and self.source.has_labels:
-            self.loss_check.has_read_rows, mapping = True, self.trainer.map_classes(current.start.spec)
+            mapping = self.trainer.map_classes(current.start.spec)
             loss = RecipeLoss(self._compute_row_loss, mapping)
             current.logit_hook = add_logit_hook(self._model, current.start.spec, mapping, loss)
         return current.logit_hook

@@ -32,6 +32,7 @@ from fedmerge.torch.model.classifier_rows import (
     resize_classifier,
 )
 from fedmerge.torch.model.hooks import suspend_hooks
+from fedmerge.torch.model.loss_buffers import separate_loss_buffers, use_published_buffers
 from fedmerge.torch.model.modes import has_custom_modes, set_evaluation_mode, use_training_mode
 from fedmerge.torch.model.naming import select_module_names, use_module_names
 from fedmerge.torch.model.sharding import is_sharded_module
@@ -115,6 +116,8 @@ def unwrap_model(model: nn.Module, *, allow_sharded: bool = False) -> Iterator[n
         for parent in root.modules():  # The traversal is lazy, so it descends into the replaced children.
             if not allow_sharded:
                 _refuse_sharded_module(parent)
+            if isinstance(parent, nn.modules.loss._Loss):
+                stack.enter_context(use_published_buffers(parent))
             if (original_forward := vars(parent).get("_original_forward")) is not None:
                 stack.callback(setattr, parent, "forward", parent.forward)
                 parent.forward = original_forward
@@ -130,6 +133,13 @@ def adopt_tensor_names(model: nn.Module, tensor_names: Collection[str]) -> None:
     """Make ``unwrap_model`` present ``tensor_names``, if another release of transformers has them."""
     with unwrap_model(model) as root:
         select_module_names(root, tensor_names)
+
+
+def adopt_loss_buffers(model: nn.Module, spec: ModelSpec) -> None:
+    """With a catalog, make ``unwrap_model`` present the spec's class weights of a loss, not the member's."""
+    if spec.class_names is not None:
+        with unwrap_model(model) as root:
+            separate_loss_buffers(root, spec)
 
 
 def get_parameters(model: nn.Module) -> dict[str, nn.Parameter]:
@@ -364,6 +374,8 @@ def load_model(
     exactly ``class_names`` if given, and otherwise the catalog. Create the optimizer afterwards. ``spec`` is
     the federation's current one: it supplies the classes that were added after the model's publication.
     """
+    if spec is not None:
+        adopt_loss_buffers(model, spec)
     with unwrap_model(model) as root:
         arrays = read_model_source(source).arrange_classes(class_names, spec)
         select_module_names(root, arrays)
