@@ -89,7 +89,7 @@ def test_unreviewed_classifier_from_wrong_labels_is_not_deployed(federation):
         train_model(member, model, batches * 3)
         receipt = member.finish_round()
     member.client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
-    assert member.client.get_best_version().is_refitted
+    assert not member.client.get_best_version().is_refitted
     version = federation.create_member(0)[0].load_version()
     assert (version.number, version.is_refitted) == (1, False)
 
@@ -113,7 +113,7 @@ def test_without_reports_the_training_data_selects_the_model(create_federation, 
 def test_given_version_is_loaded_with_its_refitted_classifier(federation):
     federation.run_round()
     member, model = federation.create_member(0)
-    best = member.client.get_best_version()
+    best = member.client.get_refitted_version(1)
     assert member.load_version(best).is_refitted
     expected = read_model(member.client.download_model(best))
     assert model[2].weight.tolist() == expected["2.weight"].tolist()

@@ -69,6 +69,27 @@ def test_report_and_comparison_have_the_score_of_the_baseline(federation, tmp_pa
     assert str(comparison).splitlines()[-1].split() == ["version", "1", "1.0000", "+0.2500"]
 
 
+@pytest.mark.parametrize("kind", ["module", "file"])
+def test_labels_that_are_newer_than_the_baseline_count_as_its_errors(federation, tmp_path, kind):
+    baseline, path = train_baseline(), tmp_path / "baseline"
+    fedmerge.torch.save_model(baseline, path)
+    federation.operator.add_classes(["tea"])
+    new_batch = (CENTERS[0].repeat(50, 1), torch.full((50,), 4))
+    for held_out, expected in (([*BATCHES, new_batch], 0.6), ([new_batch], 0)):
+        member = fedmerge.torch.Member(
+            federation.paths[0],
+            create_model(5),
+            [*BATCHES, new_batch],
+            class_names=[*LABEL_NAMES, "tea"],
+            validation_loader=held_out,
+            baseline_model=path if kind == "file" else baseline,
+        )
+        member.start_round()
+        scores = member.compare_versions([]).baseline
+        assert (scores.score, scores.class_accuracies["tea"]) == (expected, 0)
+        member.load_version(1)
+
+
 def test_update_from_a_merged_version_is_not_reported_as_the_own_model(federation):
     federation.run_round()
     client = start_process(federation).member.client

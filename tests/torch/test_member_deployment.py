@@ -1,6 +1,7 @@
 """A member ships a version to its stores with ``export_model``, or loads it while the cluster is down."""
 
 import json
+from copy import deepcopy
 from dataclasses import replace
 from functools import partial
 
@@ -14,6 +15,7 @@ from torch import nn
 
 import fedmerge
 import fedmerge.torch
+from fedmerge.formats.tensor_file import read_tensor_file
 from fedmerge.torch import Member
 from fedmerge.torch.model.inference import extract_logits
 from fedmerge.torch.unknown_threshold import find_operating_point
@@ -159,7 +161,9 @@ def test_from_pretrained_loads_the_export_of_a_grown_catalog(
 ):
     model, images, class_names = create_network(), torch.randn(40, 3, 8, 8), [*CLASS_NAMES, "tea"]
     fedmerge.torch.save_model(model, tmp_path / "initial")
-    (tmp_path / "config.json").write_text('{"id2label": {"0": "stale"}, "camera": 2}')
+    (tmp_path / "config.json").write_text(
+        '{"id2label": {"0": "stale"}, "label_names": ["stale"], "camera": 2}'
+    )
     federation = create_federation(
         1,
         spec=fedmerge.torch.derive_spec(model, images, class_names=CLASS_NAMES),
@@ -173,14 +177,23 @@ def test_from_pretrained_loads_the_export_of_a_grown_catalog(
     member.start_round()
     train_model(member, model, batches)
     version = member.client.wait_for_version(member.finish_round())
-    Member(path, create_network(), [], class_names=class_names).export_model(tmp_path / "store", version)
+    store_model = create_network()
+    state, description = deepcopy(store_model.state_dict()), repr(getattr(store_model, "config", None))
+    Member(path, store_model, [], class_names=class_names).export_model(tmp_path / "store", version)
+    torch.testing.assert_close(store_model.state_dict(), state, atol=0, rtol=0)
+    assert repr(getattr(store_model, "config", None)) == description
     member.load_version(version)
     loaded = loader_class.from_pretrained(tmp_path / "store")
+    if loader_class is not HubModel:  # Earlier releases of transformers convert neither names nor metadata.
+        loaded.save_pretrained(tmp_path / "saved")
+        expected, actual = (read_tensor_file(tmp_path / f"{n}/model.safetensors") for n in ("saved", "store"))
+        assert (actual[0], actual[1].keys()) == (expected[0], expected[1].keys())
     torch.testing.assert_close(
         *(extract_logits(item.eval()(images)) for item in (loaded, model)), atol=1e-3, rtol=1e-3
     )
     assert loader_class is HubModel or list(loaded.config.id2label.values()) == class_names
-    assert json.loads((tmp_path / "store/config.json").read_text())["camera"] == 2
+    config = json.loads((tmp_path / "store/config.json").read_text())
+    assert (config["camera"], config["label_names"]) == (2, class_names)
     assert run_json_command("verify", tmp_path / "store", "--config", path)["version"] == 1
 
 

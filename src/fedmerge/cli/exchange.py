@@ -50,7 +50,7 @@ def download_model(
         ),
     ] = False,
     approved: Annotated[
-        bool, typer.Option("--approved", help="Download the best approved version, refitted if it has been.")
+        bool, typer.Option("--approved", help="Download the best approved version, with an approved refit.")
     ] = False,
     refitted: Annotated[
         bool,
@@ -69,7 +69,10 @@ def download_model(
             raise InvalidInputError("invalid_arguments", "--approved excludes --version and --wait.")
         if (approved_version := client.get_best_version()) is None:
             raise NotFoundError("no_version", f"Federation {client.federation!r} has no approved version.")
-        version, refitted = approved_version.number, refitted or approved_version.is_refitted
+        selected = approved_version
+        if refitted and not selected.is_refitted:
+            message = f"Version {selected.number} has no approved refitted classifier; omit --refitted."
+            raise NotFoundError("no_refitted_classifier", message)
     if wait:
         with show_progress("Waiting for the version"):
             if version is None:
@@ -80,15 +83,17 @@ def download_model(
                     raise UploadRejectedError(error.code, message) from None
             elif version > 0:
                 client.wait_for_newer_version(version - 1)
-    selected = client.get_version(version)
+    if not approved:
+        selected = client.get_version(version)
+        selected = client.get_refitted_version(selected) if refitted else selected
     with show_progress(f"Downloading version {selected.number}", in_bytes=True) as on_progress:
-        client.download_model(selected, output, refitted=refitted, on_progress=on_progress)
+        client.download_model(selected, output, on_progress=on_progress)
     document: dict[str, object] = {
         "version": selected.number,
         "status": selected.status,
         "model_digest": selected.model_digest,
     }
-    if refitted:
+    if selected.is_refitted:
         document["refitted_by"] = selected.refitted_by
     print_result(document | {"path": str(output)}, as_json)
 

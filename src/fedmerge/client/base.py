@@ -58,7 +58,10 @@ class BaseClient(VersionQueries):
 
         While a ``Member`` has an unfinished round in the state directory, that is the revision of its round.
         One argument may select another: by its number, by a round, or by the round that trained a version.
+        For a version with ``is_refitted``, that is the round that fitted its classifier.
         """
+        if isinstance(version, Version) and version.is_refitted:
+            version = version.refitted_by or self.get_refitted_version(version).refitted_by
         selectors = {"revision": revision, "round": round_number, "version": version}
         query = {name: operator.index(value) for name, value in selectors.items() if value is not None}
         if not query and self.credentials.member and not self.credentials.read_only:
@@ -116,11 +119,13 @@ class BaseClient(VersionQueries):
         that merge's classes. Only the classifier is transferred if the state directory or ``output_path``
         holds the model. Raises ``no_refitted_classifier`` while ``Version.refitted_by`` is None.
         """
-        info, selected = self._fetch_version(self.get_version() if version is None else version)
+        refitted = refitted or (isinstance(version, Version) and version.is_refitted)
+        fetch_version = self._fetch_refitted_version if refitted else self._fetch_version
+        info, selected = fetch_version(self.get_version() if version is None else version)
         _warn_if_withdrawn(selected)
         if output_path:
             self._state.check_output_path(Path(output_path))
-        if refitted or (isinstance(version, Version) and version.is_refitted):
+        if refitted:
             return self._files.download_refitted_model(info, output_path, on_progress)
         return self._files.download_file(info, "model", output_path, on_progress)
 
@@ -175,8 +180,9 @@ class BaseClient(VersionQueries):
 
         ``path`` may be a directory of ``Member.export_model``, whose other files are then checked too.
 
-        For a refitted model, and only then, the result has ``refitted_by``. It is ``withdrawn`` if either
-        version is. That check downloads the version's own model, unless the state directory holds it.
+        For a refitted model, and only then, the result has ``refitted_by`` and ``is_refitted``. It is
+        ``withdrawn`` if either version is, and ``approved`` only if its classifier is too. That check
+        downloads the version's own model, unless the state directory holds it.
         """
         if os.path.isdir(path):
             from fedmerge.client.model_export import verify_export
@@ -188,10 +194,18 @@ class BaseClient(VersionQueries):
         for candidate in chain if version is None else [self.get_version(version)]:
             if candidate.model_digest == (digest if source is None else source.manifest.base_digest):
                 _warn_if_withdrawn(candidate)
-                if source is not None and source.status == "withdrawn":
-                    _warn_if_withdrawn(source)
-                    candidate = replace(candidate, status=source.status)
-                return replace(candidate, refitted_by=None if source is None else source.number)
+                if source is None:
+                    return replace(candidate, refitted_by=None)
+                _warn_if_withdrawn(source)
+                info, status = self._fetch_version(candidate)[0], candidate.status
+                if source.status == "withdrawn":
+                    status = source.status
+                elif status == "approved" and (info.refitted_by, info.is_refit_approved) != (
+                    source.number,
+                    True,
+                ):
+                    status = "unreviewed"
+                return replace(candidate, status=status, refitted_by=source.number, is_refitted=True)
         expected = "any version" if version is None else f"version {operator.index(version)}"
         message = f"{path} has the SHA-256 {digest}, which is not the model_digest of {expected}."
         raise IntegrityError("digest_mismatch", message)

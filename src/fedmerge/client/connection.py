@@ -307,7 +307,9 @@ class Endpoint:
         if response.status in _TRANSIENT_STATUSES or code == "unexpected_response":
             retry_after = response.headers.get("Retry-After", "")
             seconds = min(int(retry_after), _MAX_RETRY_AFTER_SECONDS) if retry_after.isdecimal() else 1
-            return errors.UnavailableError(code, message, seconds)
+            is_throttled = response.status == errors.RateLimitedError.http_status
+            error_type = errors.RateLimitedError if is_throttled else errors.UnavailableError
+            return error_type(code, message, seconds)
         return errors.REFUSAL_TYPES.get(response.status, errors.FedmergeError)(code, message)
 
     def _translate_error(self, error: urllib3.exceptions.HTTPError) -> ConnectionFailedError:

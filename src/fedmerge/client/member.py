@@ -287,7 +287,7 @@ class Client(BaseClient):
             try:
                 with treat_downloads_as_optional():
                     path = self.download_model(item)
-            except (IntegrityError, NotFoundError, UnavailableError) as error:
+            except (ConflictError, IntegrityError, NotFoundError, UnavailableError) as error:
                 logger.warning("The report omits a score of version %d: %s", item.number, error)
             else:
                 scores.append((item, normalize_measurement(score_model(path)).score))

@@ -13,12 +13,15 @@ from fedmerge.client.versions import Version
 from fedmerge.errors import ConflictError, IntegrityError, InvalidInputError
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.file_locks import lock_descriptor
-from fedmerge.formats.files import commit_file, create_directory, replace_file
+from fedmerge.formats.files import create_directory, replace_file, sync_directory
 from fedmerge.formats.model_export import (
     DESCRIPTION_NAME,
     EVIDENCE_NAME,
     MODEL_CONFIG_NAME,
+    MODEL_NAME,
+    UNMERGED_MODEL_NAME,
     ModelExport,
+    UnknownThreshold,
 )
 from fedmerge.formats.model_file import ModelArrays
 
@@ -43,10 +46,20 @@ def stage_export(directory: Path) -> Iterator[Path]:
             yield Path(staging_directory)
 
 
+def read_earlier_threshold(directory: Path, model_path: Path) -> UnknownThreshold | None:
+    """Return the threshold of the export in ``directory``, if it was measured for the same model file."""
+    if not (directory / DESCRIPTION_NAME).exists():
+        return None
+    export = ModelExport.load(directory)
+    is_same_model = export.files.get(export.model_file) == compute_file_digest(model_path)
+    return export.unknown_threshold if is_same_model else None
+
+
 def commit_export(staging_directory: Path, directory: Path, export: ModelExport) -> ModelExport:
     """Replace an earlier export by the staged files, and no other file.
 
-    The description moves before them, so an interrupted export fails verification and can be repeated.
+    The weights are deleted first and added last, so they never lie beside another export's class names or
+    preprocessing. The description moves before the other files, so an interrupted export can be repeated.
     """
     files = {path.name: compute_file_digest(path) for path in sorted(staging_directory.iterdir())}
     earlier_files = ModelExport.load(directory).files if (directory / DESCRIPTION_NAME).exists() else {}
@@ -56,15 +69,22 @@ def commit_export(staging_directory: Path, directory: Path, export: ModelExport)
                 "output_exists", f"{path} is not part of an earlier export; choose another directory."
             )
     export = export.model_copy(update={"files": files})
-    for name in earlier_files.keys() - files.keys():
-        (directory / name).unlink(missing_ok=True)
-    with replace_file(directory / DESCRIPTION_NAME, 0o666) as file:
+    with replace_file(staging_directory / DESCRIPTION_NAME, 0o666) as file:
         file.write(f"{export.model_dump_json(indent=1)}\n".encode())
     for name in files:
         # Some writers ignore the umask and use mode 0600, so a store's service account could not read them.
-        shutil.copymode(directory / DESCRIPTION_NAME, staging_directory / name)
+        shutil.copymode(staging_directory / DESCRIPTION_NAME, staging_directory / name)
         with (staging_directory / name).open("rb") as file:
-            commit_file(file.fileno(), staging_directory / name, directory / name)
+            os.fsync(file.fileno())
+    weight_names = [name for name in (UNMERGED_MODEL_NAME, MODEL_NAME) if name in files]
+    if files != earlier_files:
+        for name in (*weight_names, *earlier_files.keys() - files.keys()):
+            (directory / name).unlink(missing_ok=True)
+    for names in ([DESCRIPTION_NAME], files.keys() - weight_names, weight_names):
+        sync_directory(directory)
+        for name in names:
+            (staging_directory / name).replace(directory / name)
+    sync_directory(directory)
     return export
 
 

@@ -12,7 +12,7 @@ from fedmerge.client.files import get_partial_path, lock_partial_file
 from fedmerge.client.transfer import ProgressCallback, treat_downloads_as_optional
 from fedmerge.client.transport import Transport, logger
 from fedmerge.client.versions import Version
-from fedmerge.errors import ConflictError, IntegrityError, NotFoundError, UnavailableError
+from fedmerge.errors import ConflictError, IntegrityError, UnavailableError
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.files import commit_file
 from fedmerge.formats.output_paths import prepare_output_path
@@ -118,12 +118,7 @@ class VersionFiles:
         return next(filter(os.path.isfile, [*paths, Path(output_path)] if output_path else paths), None)
 
     def _fetch_refitting_version(self, info: VersionInfo) -> VersionInfo:
-        if info.refitted_by is None:
-            raise NotFoundError(
-                "no_refitted_classifier",
-                f"Version {info.number} has no refitted classifier. It gets one from the next merge that "
-                "starts from its model, has class statistics and is not withdrawn.",
-            )
+        assert info.refitted_by is not None
         source = self.fetch_info(info.refitted_by)
         if not source.manifest.refitted_classifier_digest or source.manifest.base_digest != info.model_digest:
             message = f"The manifest of version {source.number} has no classifier for version {info.number}."

@@ -85,6 +85,26 @@ class VersionQueries(ClientSession):
             raise NotFoundError("no_version", f"Federation {self.federation!r} has not published a version.")
         return latest
 
+    def get_refitted_version(self, version: Version | int) -> Version:
+        """Return ``version`` with ``is_refitted``, and the status of its model with the refitted classifier.
+
+        Raises ``no_refitted_classifier`` if it has none, or not the one that a refitted ``version`` names.
+        """
+        return self._fetch_refitted_version(version)[1]
+
+    def _fetch_refitted_version(self, version: Version | int) -> tuple[messages.VersionInfo, Version]:
+        info, fetched = self._fetch_version(version)
+        expected = version.refitted_by if isinstance(version, Version) and version.is_refitted else None
+        if info.refitted_by is None or expected not in (None, info.refitted_by):
+            source = "" if expected is None else f" of version {expected}"
+            raise NotFoundError(
+                "no_refitted_classifier",
+                f"Version {info.number} has no refitted classifier{source}. It gets one from the next merge "
+                "that starts from its model, has class statistics and is not withdrawn.",
+            )
+        status = "unreviewed" if info.status == "approved" and not info.is_refit_approved else info.status
+        return info, replace(fetched, status=status, is_refitted=True)
+
     def _fetch_monotonic(
         self, fetch_response: Callable[[], Document], get_latest_number: Callable[[Document], int | None]
     ) -> Document:

@@ -16,7 +16,7 @@ DESCRIPTION_NAME = "fedmerge.json"
 EVIDENCE_NAME = "fedmerge-evidence.json"
 MODEL_NAME = "model.safetensors"
 UNMERGED_MODEL_NAME = "fedmerge-model.safetensors"
-"""Holds the published bytes if ``MODEL_NAME`` has the same model with its adapters folded in."""
+"""Holds the published bytes if ``MODEL_NAME`` has that model as ``save_pretrained`` writes it."""
 MODEL_CONFIG_NAME = "config.json"
 
 

@@ -10,8 +10,8 @@ from typing import NamedTuple
 from fedmerge.client import Client, Version
 from fedmerge.client.cache import reserve_model_path
 from fedmerge.client.files import lock_file, translate_state_errors
-from fedmerge.client.transport import wait_for_result
-from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.client.transport import RetryTimer
+from fedmerge.errors import FedmergeError, RateLimitedError, UnavailableError
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.files import create_directory, write_file_durably
 from fedmerge.formats.manifest import Manifest
@@ -19,11 +19,24 @@ from fedmerge.formats.schema import Digest, StoredRecord
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.training_config import TrainingConfig
 from fedmerge.member.instructions import Instructions
-from fedmerge.protocol.messages import VersionStatus
+from fedmerge.protocol.messages import FederationInfo, VersionStatus
 
 logger = logging.getLogger("fedmerge")
 
 _PROBE_TIMEOUT_SECONDS = 10.0
+_OVERLOAD_CODES = ("node_overloaded", "too_many_requests")
+
+
+class _ProbeTimer(RetryTimer):
+    """Ends the probe at the first answer that only asks for a later attempt, because it proves service."""
+
+    is_throttled = False
+
+    def record_failure(self, error: UnavailableError) -> None:
+        if isinstance(error, RateLimitedError) or error.code in _OVERLOAD_CODES:
+            self.is_throttled = True
+            raise error
+        super().record_failure(error)
 
 
 class _Entry(StoredRecord):
@@ -65,7 +78,13 @@ class OfflineVersions:
         return _Index()
 
     def record_version(self, version: Version, path: Path, *, is_selected: bool = False) -> CachedVersion:
-        """Add ``version``, whose model is cached at ``path``, and drop the withdrawn versions."""
+        """Add ``version``, whose model is cached at ``path``, and drop the withdrawn versions.
+
+        A refitted version adds its published model too, which a request by number gets.
+        """
+        if version.is_refitted:
+            published = replace(version, is_refitted=False)
+            self.record_version(published, self._client.download_model(published))
         client, root = self._client, self._directory.parent
         revision, spec = client.get_training_config(version=version), client.get_spec()
         instructions = self._read_instructions(revision) or Instructions.download(client, revision)
@@ -99,8 +118,11 @@ class OfflineVersions:
                     statuses.get(n, "withdrawn") != "withdrawn" for n in key if n is not None
                 ):
                     was_selected = entries.get(key, entry).is_selected and not added.is_selected
+                    status = statuses[key[0]]
+                    if entry.refitted_by is not None and status == "approved":
+                        status = entry.status  # The approval of a version does not cover that classifier.
                     changes = {
-                        "status": statuses[key[0]],
+                        "status": status,
                         "is_selected": was_selected or (entry is added and added.is_selected),
                     }
                     entries[key] = entry.model_copy(update=changes)
@@ -125,7 +147,7 @@ class OfflineVersions:
         return Instructions(revision, contents) if all(contents.values()) else None
 
     def find_fallback(self, requested: Version | int | None) -> CachedVersion | None:
-        """Return an intact cached version, but only if the cluster does not answer.
+        """Return an intact cached version, but only if no node can serve requests.
 
         The default is the last one that was selected for production, and otherwise the newest approved one.
         """
@@ -133,11 +155,17 @@ class OfflineVersions:
         entries = [entry for entry in stored.entries if requested is None or _is_requested(entry, requested)]
         if not entries:
             return None
+        client, timer = self._client, _ProbeTimer(_PROBE_TIMEOUT_SECONDS)
         try:
-            wait_for_result(lambda _: self._client.get_federation(), _PROBE_TIMEOUT_SECONDS, "the cluster")
+            client.transport.fetch_document(
+                "get_federation", FederationInfo, timer=timer, federation=client.federation
+            )
         except UnavailableError as error:
+            if timer.is_throttled:
+                return None
             entries.sort(
-                key=lambda e: (e.is_selected, e.status == "approved", e.manifest.version), reverse=True
+                key=lambda e: (e.is_selected, e.status == "approved", e.manifest.version, e.refitted_by or 0),
+                reverse=True,
             )
             for cached in filter(None, (self._load_entry(entry, stored) for entry in entries)):
                 logger.warning(
@@ -167,5 +195,6 @@ class OfflineVersions:
 
 
 def _is_requested(entry: _Entry, requested: Version | int) -> bool:
-    is_refitted = isinstance(requested, Version) and requested.is_refitted
-    return (entry.manifest.version, entry.refitted_by is not None) == (index(requested), is_refitted)
+    if not (isinstance(requested, Version) and requested.is_refitted):
+        return (entry.manifest.version, entry.refitted_by) == (index(requested), None)
+    return (entry.manifest.version, entry.refitted_by) == (requested.number, requested.refitted_by)

@@ -279,9 +279,10 @@ class ModelRange(Schema):
 
 
 class VersionInfo(Schema):
-    """Only ``status``, ``refitted_by`` and the ranges' nodes change.
+    """Only ``status``, ``refitted_by``, ``is_refit_approved`` and the ranges' nodes change.
 
-    ``refitted_by`` is the version that holds the refitted classifier for this model. This version's own
+    ``refitted_by`` is the version that holds the refitted classifier for this model, and with
+    ``is_refit_approved`` the members' reports have accepted that classifier. This version's own
     ``refitted_classifier_ranges`` are those of the classifier for its base. ``unchanged_mask`` marks tensors
     that are those of the base: it is hexadecimal, and bit i stands for the i-th name in sorted order.
     """
@@ -298,6 +299,7 @@ class VersionInfo(Schema):
     )
     model_change_ranges: tuple[ModelRange, ...] = Field(default=(), exclude_if=lambda ranges: not ranges)
     refitted_by: int | None = None
+    is_refit_approved: bool = Field(default=False, exclude_if=lambda value: not value)
     unchanged_mask: str | None = Field(default=None, pattern="^[0-9a-f]+$", exclude_if=lambda mask: not mask)
 
 

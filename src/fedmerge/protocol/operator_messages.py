@@ -263,7 +263,8 @@ class Review(StoredRecord):
     ``absolute_change`` is the median difference of the scores, if most of them are fractions.
 
     With ``is_withdrawal_suspended``, only the limit on consecutive withdrawals prevented one. With
-    ``is_refit_rejected``, the classifier that this version refitted for its base is not deployed.
+    ``is_refit_rejected``, the classifier that this version refitted for its base is not deployed. Nor is it
+    if ``is_refit_compared`` is false: too few reports scored the base both with and without it.
     """
 
     time: float
@@ -278,6 +279,7 @@ class Review(StoredRecord):
     operator_reason: str | None = None
     is_withdrawal_suspended: bool = False
     is_refit_rejected: bool = False
+    is_refit_compared: bool | None = None
 
 
 class VersionOverview(Schema):

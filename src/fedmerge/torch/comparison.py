@@ -27,10 +27,14 @@ class ModelScores:
 
 @dataclass(frozen=True)
 class VersionComparison:
-    """The scores of ``baseline_model``, if the member has one, and of the versions by number."""
+    """The scores of ``baseline_model``, if the member has one, and of the versions by number.
+
+    The versions in ``refitted_numbers`` were scored with their refitted classifiers.
+    """
 
     baseline: ModelScores | None
     versions: Mapping[int, ModelScores]
+    refitted_numbers: frozenset[int] = frozenset()
 
     def list_worse_classes(self, version_number: int) -> list[ClassKey]:
         """List the classes on which the version is less accurate than the baseline, the worst first."""
@@ -42,6 +46,10 @@ class VersionComparison:
         return sorted((key for key, gain in gains.items() if gain < 0), key=gains.__getitem__)
 
     def __str__(self) -> str:
+        notes = (f"Version {number} has its refitted classifier." for number in sorted(self.refitted_numbers))
+        return "\n".join([*notes, self._format_table()])
+
+    def _format_table(self) -> str:
         if self.baseline is None:
             rows = (f"version {number:<6}{item.score:8.4f}" for number, item in self.versions.items())
             return "\n".join([f"{'Model':14}{'Score':>8}", *rows])

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Iterator
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -19,14 +20,32 @@ _ALTERNATIVE_REJECTION_RATES = (0.01, 0.02, 0.05, 0.1, 0.2, 0.5)
 
 
 def read_unknown_batches(
-    root: nn.Module, loader: Iterable[Any], unpack_batch: BatchUnpacker | None
+    root: nn.Module, loader: Iterable[Any], unpack_batch: BatchUnpacker | None, labeled_loader: Iterable[Any]
 ) -> Iterator[Batch]:
-    """Yield each sample, whatever its label. An item may also be a tensor of inputs."""
+    """Yield each sample, whatever its label. An item may also be only the inputs of a ``labeled_loader``."""
+    read_labels = cache(partial(_read_first_labels, labeled_loader))
     for item in loader:
-        is_unlabeled = isinstance(item, Tensor | np.ndarray)
-        yield parse_batch(
-            root, *(((item, np.zeros(len(item))), None) if is_unlabeled else (item, unpack_batch))
-        )
+        inputs = item[0] if isinstance(item, tuple | list) and len(item) == 1 else item
+        if not isinstance(inputs, Tensor | np.ndarray):
+            yield parse_batch(root, item, unpack_batch)
+        elif unpack_batch is None:
+            yield parse_batch(root, (inputs, np.zeros(len(inputs))), None)
+        else:  # It may normalise the inputs, and look up the labels.
+            labels = read_labels()
+            is_array = isinstance(labels, Tensor | np.ndarray)
+            labels = labels[[0] * len(inputs)] if is_array else [labels[0]] * len(inputs)
+            yield parse_batch(root, (inputs, labels), unpack_batch)
+
+
+def _read_first_labels(labeled_loader: Iterable[Any]) -> Any:
+    match next(iter(labeled_loader), None):
+        case (Tensor() | np.ndarray(), Tensor() | np.ndarray() | list() | tuple() as labels):
+            return labels
+    raise InvalidInputError(
+        "invalid_batch",
+        "unknown_loader yields bare tensors, but unpack_batch takes batches that are not pairs of inputs and "
+        "labels. Yield batches like those of validation_loader, with any labels.",
+    )
 
 
 def _iterate_logits(

@@ -40,7 +40,7 @@ from fedmerge.rounds.records import Federation, StoredEvaluation
 from fedmerge.rounds.repository import Transaction
 from fedmerge.rounds.retention import VersionRemovedError
 from fedmerge.rounds.review import evaluations, reviews, version_status
-from fedmerge.rounds.review.refits import find_refitting_version
+from fedmerge.rounds.review.refits import find_refitting_version, is_refit_approved
 from fedmerge.rounds.versions import read_merged_version
 from fedmerge.storage.composition import needs_any_chunk
 from fedmerge.storage.read_balance import rank_holders
@@ -67,10 +67,8 @@ async def get_approved_version(call: Call) -> LatestVersion:
 
 async def get_best_version(call: Call) -> BestVersion:
     number = call.federation.get_best_number()
-    return BestVersion(
-        version=None if number is None else await _describe_version(call, number),
-        is_refitted=await queries.is_best_refitted(call.node, call.federation),
-    )
+    info = None if number is None else await _describe_version(call, number)
+    return BestVersion(version=info, is_refitted=info is not None and info.is_refit_approved)
 
 
 async def list_versions(call: Call) -> VersionList:
@@ -253,6 +251,7 @@ async def _describe_version(call: Call, number: int) -> VersionInfo:
     with suppress(VersionRemovedError):  # A member that returns late still learns its upload's version.
         files = {kind: await node.get_file_object(name, number, kind) for kind in version.object_ids}
     manifest, ranges = version.manifest, {kind: _list_ranges(call, file) for kind, file in files.items()}
+    source = await find_refitting_version(node.get_version, call.federation, number)
     return VersionInfo(
         number=number,
         status=call.federation.get_version_status(number),
@@ -263,6 +262,7 @@ async def _describe_version(call: Call, number: int) -> VersionInfo:
         mean_step_ranges=ranges.get("mean_step", ()),
         refitted_classifier_ranges=ranges.get("refitted_classifier", ()),
         model_change_ranges=ranges.get("model_change", ()),
-        refitted_by=await find_refitting_version(node.get_version, call.federation, number),
+        refitted_by=source,
+        is_refit_approved=await is_refit_approved(node.repository, call.federation, source),
         unchanged_mask=version.unchanged_mask,
     )

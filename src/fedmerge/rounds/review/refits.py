@@ -38,11 +38,27 @@ async def find_refitting_version(
     return None
 
 
+def approves_refit(review: Review) -> bool:
+    """Whether the reports in ``review`` accepted the classifier that the reviewed version refitted."""
+    if review.is_refit_compared is None:  # The operator's decision, or a review of an earlier release.
+        return review.verdict is not None and not review.is_refit_rejected
+    return review.is_refit_compared and not review.is_refit_rejected
+
+
+async def is_refit_approved(reader: Reader, federation: Federation, source: int | None) -> bool:
+    """Whether reports have approved the classifier that version ``source`` refitted."""
+    if source is None:
+        return False
+    # These models are approved only with that classifier, even if its review is lost.
+    if source in (federation.initial_refit_version, *federation.best_refit_versions.values()):
+        return True
+    review = await read_review(reader, federation.name, source)
+    return review is not None and approves_refit(review)
+
+
 async def find_deployed_refit(
     reader: Reader, read_version: ReadVersion, federation: Federation, number: int | None
 ) -> int | None:
-    """Return the refitting version of ``number``, unless the reports have rejected its classifier."""
-    if number is None or (source := await find_refitting_version(read_version, federation, number)) is None:
-        return None
-    review = await read_review(reader, federation.name, source)
-    return None if review is not None and review.is_refit_rejected else source
+    """Return the refitting version of ``number``, if reports have approved its classifier."""
+    source = None if number is None else await find_refitting_version(read_version, federation, number)
+    return source if await is_refit_approved(reader, federation, source) else None

@@ -18,7 +18,7 @@ from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, StoredEvaluation
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.review import version_status
-from fedmerge.rounds.review.refits import find_deployed_refit, read_review
+from fedmerge.rounds.review.refits import approves_refit, find_deployed_refit, read_review
 from fedmerge.rounds.review.reported_scores import Model, ReportedScores
 from fedmerge.rounds.review.score_comparison import (
     MIN_REPORT_COUNT,
@@ -106,12 +106,16 @@ async def _review_version(transaction: Transaction, repository: Repository, name
     else:
         return
     transaction.require_confirmed_clock()
-    if base is not None and is_refit_harmful(scores.pair_scores(Model(base, is_refitted=True), Model(base))):
-        review = review.model_copy(update={"is_refit_rejected": True})
+    refit_pairs = [] if base is None else scores.pair_scores(Model(base, is_refitted=True), Model(base))
+    review = review.model_copy(
+        update={"is_refit_compared": bool(refit_pairs), "is_refit_rejected": is_refit_harmful(refit_pairs)}
+    )
     transaction.put_record(keys.get_review_key(origin), review)
     read_version = partial(versions.read_version, repository)
     incumbent = reference if best is None else best
     refit_source = await find_deployed_refit(repository, read_version, federation, incumbent)
+    if incumbent == base and approves_refit(review):  # The repository does not have this review yet.
+        refit_source = origin
     winner = _select_best(scores, review, base, has_best_refit=refit_source is not None)
     await _apply_review(transaction, federation, origin, review, is_latest, winner, refit_source)
 
@@ -170,13 +174,12 @@ def _select_best(
     if (number := review.reference_version if number is None else number) is not None:
         best = Model(federation.get_origin(number), is_refitted=True)
         # Members score the best version as they deploy it, but its classifier can be withdrawn since.
-        is_dropped = not has_best_refit or (best.origin == base and review.is_refit_rejected)
-        if is_dropped or not scores.pair_scores(best, Model(scores.origin)):
+        if not has_best_refit or not scores.pair_scores(best, Model(scores.origin)):
             best = Model(best.origin)
     if (
         base is not None
         and review.verdict != "withdrawn"
-        and not review.is_refit_rejected
+        and approves_refit(review)
         and (federation.get_version_status(base) == "approved" or (best is not None and best.origin == base))
     ):
         refitted = Model(base, is_refitted=True)

@@ -40,6 +40,7 @@ class LoaderSummary:
         declared_count: The length of a stream that has one.
         is_oversampled: Whether the sampler draws some indices more often than others.
         hides_indices: Whether the loader has indices, but its own ``__iter__`` prevents reading by them.
+        distinct_counts: With ``is_oversampled``, how often each label occurred among distinct samples.
     """
 
     label_counts: Counter[int]
@@ -48,6 +49,7 @@ class LoaderSummary:
     declared_count: int | None = None
     is_oversampled: bool = False
     hides_indices: bool = False
+    distinct_counts: Counter[int] | None = None
 
 
 def summarize_loader(loader: Iterable[Any], read_labels: LabelReader, read_limit: int) -> LoaderSummary:
@@ -78,16 +80,20 @@ def _summarize_indexed_loader(
         probe = pad_indices(loader, probe, indices)
         return np.array_equal(labels[probe], load_labels(probe))
 
+    def count_labels(counted_indices: Sequence[Any]) -> Counter[int]:
+        if labels is not None and has_valid_labels:
+            return Counter(labels[np.asarray(counted_indices)].astype(np.int64).tolist())
+        positions = select_sample_indices(len(counted_indices), read_limit, np.random.default_rng(0))
+        return Counter(load_labels([counted_indices[position] for position in positions]).tolist())
+
     drawn_indices, labels = list_drawn_indices(loader) or indices, read_dataset_labels(loader.dataset)
-    if labels is not None and isinstance(indices[0], int) and matches_loader(labels):
-        drawn_labels = labels[np.asarray(drawn_indices)].astype(np.int64)
-    else:
-        positions = select_sample_indices(len(drawn_indices), read_limit, np.random.default_rng(0))
-        drawn_labels = load_labels([drawn_indices[position] for position in positions])
+    has_valid_labels = labels is not None and isinstance(indices[0], int) and matches_loader(labels)
+    drawn_counts = count_labels(drawn_indices)
     # Among recorded samples, the augmented copies of an oversampled image would count as distinct images.
     repeats_indices = is_oversampled(loader, drawn_indices, len(indices))
     is_searchable = labels is not None or len(indices) <= read_limit or repeats_indices
-    return LoaderSummary(Counter(drawn_labels.tolist()), len(indices), is_searchable, None, repeats_indices)
+    summary = LoaderSummary(drawn_counts, len(indices), is_searchable, None, repeats_indices)
+    return replace(summary, distinct_counts=count_labels(indices)) if repeats_indices else summary
 
 
 def _summarize_stream(

@@ -13,6 +13,7 @@ from fedmerge.formats.model_export import ModelExport
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.member.instructions import Instructions
 from fedmerge.member.offline import CachedVersion, OfflineVersions
+from fedmerge.member.selection import fetch_current_version, repeat_stale_selection
 from fedmerge.torch.data.samplers import unwrap_loader
 from fedmerge.torch.member.context import MemberContext
 from fedmerge.torch.member.exporter import ModelExporter
@@ -79,11 +80,20 @@ class Deployment:
     ) -> ModelExport:
         reviewer = replace(self._reviewer, trainer=self._trainer.copy_without_round())
         can_report = version is None and not self._training.is_in_round
-        exporter = ModelExporter(reviewer, unwrap_loader(unknown_loader, keeps_device=False), rejection_rate)
+        unknown_loader = unwrap_loader(unknown_loader, keeps_device=False)
+        exporter = ModelExporter(reviewer, unknown_loader, rejection_rate, self._source.check_inputs)
 
         def export_version(is_reporting: bool) -> ModelExport:
+            if version is not None:
+                return exporter.export_version(version, directory)
+            if is_reporting:
+                with isolate_parameters(self._model, self._source.loader):
+                    reviewer.review_latest_version(self._context.state.read_update())
+            return repeat_stale_selection(export_selected_version)
+
+        def export_selected_version() -> ModelExport:
             with isolate_parameters(self._model, self._source.loader):
-                selected = self._select_version(reviewer, version, is_reported=not is_reporting)
+                selected = reviewer.select_version()
             return exporter.export_version(selected, directory)
 
         with unshard_model(self._model):
@@ -98,19 +108,15 @@ class Deployment:
                 self._context.inspect_data()
             return self._context.call_cluster(partial(export_version, is_reporting), "the export")
 
-    def _select_version(
-        self, reviewer: VersionReviewer, number: Version | int | None, is_reported: bool = False
-    ) -> Version:
-        if number is None:
-            return reviewer.select_version(self._context.state.read_update(), is_reported=is_reported)
-        is_refitted = isinstance(number, Version) and number.is_refitted
-        return replace(self._client.get_version(number), is_refitted=is_refitted)
+    def _fetch_version(self, reviewer: VersionReviewer, requested: Version | int | None) -> CachedVersion:
+        def download_version(version: Version) -> CachedVersion:
+            path = self._client.download_model(version)
+            return self._offline_versions.record_version(version, path, is_selected=requested is None)
 
-    def _fetch_version(self, reviewer: VersionReviewer, number: Version | int | None) -> CachedVersion:
-        version = self._select_version(reviewer, number)
-        return self._offline_versions.record_version(
-            version, self._client.download_model(version), is_selected=number is None
-        )
+        if requested is not None:
+            return download_version(fetch_current_version(self._client, requested))
+        reviewer.review_latest_version(self._context.state.read_update())
+        return repeat_stale_selection(lambda: download_version(reviewer.select_version()))
 
     def _read_model(self, cached: CachedVersion, shards: Iterable[Any] | None) -> ModelArrays:
         """With ``shards``, the result is personalised."""

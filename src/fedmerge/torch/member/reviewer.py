@@ -15,7 +15,8 @@ from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update import Update
 from fedmerge.member.reports import select_scored_classes
-from fedmerge.rounds.review.score_comparison import Comparison, is_refit_harmful, is_refit_preferred
+from fedmerge.member.selection import fetch_deployable_version, repeat_stale_selection
+from fedmerge.rounds.review.score_comparison import Comparison, is_refit_preferred
 from fedmerge.torch.comparison import VersionComparison
 from fedmerge.torch.data.batches import BatchUnpacker, LabeledBatches
 from fedmerge.torch.evaluation import PriorFunction, measure_accuracy
@@ -23,12 +24,16 @@ from fedmerge.torch.loss_scores import measure_score
 from fedmerge.torch.member.scoring import Baseline, HeldOutScorer
 from fedmerge.torch.member.trainer import RoundTrainer
 from fedmerge.torch.model.losses import ScoreFunction
-from fedmerge.torch.model.state import ModelSource, isolate_model
+from fedmerge.torch.model.state import ModelSource, isolate_model, isolate_parameters
 
 logger = logging.getLogger("fedmerge")
 
 _TRAINING_BATCH_COUNT = 64
 _COMPARED_VERSION_COUNT = 4
+
+
+def _is_refitted(version: Version | int) -> bool:
+    return isinstance(version, Version) and version.is_refitted
 
 
 @dataclass(frozen=True)
@@ -96,41 +101,68 @@ class VersionReviewer:
 
     def compare_versions(self, versions: Iterable[Version | int] | None) -> VersionComparison:
         scorer = self._create_scorer(self.client.get_spec())
-        if versions is None:
-            numbers = [item.version for item in self.client.list_versions() if item.status != "withdrawn"]
-            versions = numbers[-_COMPARED_VERSION_COUNT:]
-        return VersionComparison(
-            None if self.baseline is None else scorer.score_baseline(self.baseline),
-            {index(item): scorer.score_version(self.client.download_model(item)) for item in versions},
-        )
+        baseline = None if self.baseline is None else scorer.score_baseline(self.baseline)
 
-    def select_version(self, own_update: Update | None, *, is_reported: bool = False) -> Version:
-        """Report on the latest version, unless it ``is_reported``, and return the one to deploy."""
-        latest = self.client.get_version(None if is_reported else self.review_latest_version(own_update))
-        best = self.client.get_best_version()
-        if best is None:
-            selected = self._select_unapproved(latest)
+        def score_versions(selected: Iterable[Version | int]) -> VersionComparison:
+            models: dict[int, Version | int] = {}
+            for item in selected:
+                if _is_refitted(models.setdefault(index(item), item)) != _is_refitted(item):
+                    message = (
+                        f"versions has version {index(item)} with and without is_refitted; expected one."
+                    )
+                    raise InvalidInputError("invalid_argument", message)
+            scores = {n: scorer.score_version(self.client.download_model(m)) for n, m in models.items()}
+            return VersionComparison(
+                baseline, scores, frozenset(n for n in models if _is_refitted(models[n]))
+            )
+
+        if versions is not None:
+            return score_versions(versions)
+        return repeat_stale_selection(lambda: score_versions(self._list_compared_versions()))
+
+    def _list_compared_versions(self) -> list[Version | int]:
+        """Return the last stored versions that are not withdrawn, and the deployed one as it is deployed."""
+        overviews = self.client.list_versions()
+        numbers = [item.version for item in overviews if item.status != "withdrawn" and not item.is_removed]
+        models: dict[int, Version | int] = {number: number for number in numbers[-_COMPARED_VERSION_COUNT:]}
+        if models:
+            with isolate_parameters(self.trainer.model, self.training_loader):
+                deployed = replace(self, trainer=self.trainer.copy_without_round())._find_deployed_version()
+            models[deployed.number] = deployed
+        return [models[number] for number in sorted(models)]
+
+    def select_version(self) -> Version:
+        """Return the version to deploy. ``repeat_stale_selection`` handles its errors."""
+        selected, latest = self._find_deployed_version(), self.client.get_version()
+        if selected.status != "approved":
             logger.warning("No version is approved, so production gets version %d.", selected.number)
-            return selected
-        if latest.status == "unreviewed":
+        elif latest.status == "unreviewed":
             logger.warning(
                 "Version %d is not approved yet, so production gets version %d. It needs the reports "
                 "of members with a validation_loader, or the operator's approval.",
                 latest.number,
-                best.number,
+                selected.number,
             )
-        if best.is_refitted and self.client.get_version(best.refitted_by).status != "approved":
-            return replace(best, is_refitted=not is_refit_harmful(self._compare_refit(best, best)))
-        return best
+        return selected
 
-    def _select_unapproved(self, latest: Version) -> Version:
-        """Return ``latest``, or its refitted base if that is better on the member's own data."""
+    def _find_deployed_version(self) -> Version:
+        """Return the best version. Without one, the member's data choose the latest or its refitted base."""
+        if best := self.client.get_best_version():
+            return best
+        selected = latest = self.client.get_version()
         if latest.manifest.refitted_classifier_digest is not None:
-            base = self.client.get_version(latest.manifest.base_version)
-            comparisons = [] if base.status == "withdrawn" else self._compare_refit(base, latest)
+            base = replace(self.client.get_version(latest.manifest.base_version), is_refitted=True)
+            is_offered = base.status != "withdrawn" and base.refitted_by is not None
+            comparisons = self._compare_refit(base, latest) if is_offered and self._is_stored(base) else []
             if comparisons and is_refit_preferred(comparisons):
-                return replace(base, is_refitted=True)
-        return latest
+                selected = base
+        # Reports may have approved or withdrawn a version during the comparison.
+        return self.client.get_best_version() or fetch_deployable_version(self.client, selected)
+
+    def _is_stored(self, version: Version) -> bool:
+        return any(
+            item.version == version.number and not item.is_removed for item in self.client.list_versions()
+        )
 
     def _compare_refit(self, base: Version, reference: Version) -> list[Comparison]:
         """Compare ``base`` with its refitted classifier to ``reference`` as it was published.

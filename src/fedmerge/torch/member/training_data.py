@@ -184,6 +184,19 @@ class TrainingData:
             counts = counts + max(0.0, 1 - counts.sum() / previous_total) * self._previous_counts
         return counts * min(1.0, (self._dataset_size or np.inf) / float(counts.sum()))
 
+    def get_distinct_counts(self) -> Array:
+        """Like ``get_label_counts``, but with the data set's class mix where a sampler changes that."""
+        if self._source.class_counts is not None or not any(shard.distinct_counts for shard in self._shards):
+            return self.get_label_counts()
+        counts = np.zeros(len(self._label_names))
+        for shard in self._shards:
+            if labeled := Counter(
+                {k: n for k, n in (shard.distinct_counts or shard.label_counts).items() if k >= 0}
+            ):
+                scale = (shard.sample_count or labeled.total()) / labeled.total()
+                counts += scale * expand_label_counts(labeled, len(counts))
+        return counts
+
     def get_sample_count(self) -> int:
         """Return the size of the data set. For a long stream, that is the number of samples trained on."""
         if self._dataset_size is not None:
