@@ -123,7 +123,7 @@ class Member:
             validation_loader,
             unpack_batch,
             score_function,
-            self._trainer.compute_log_prior,
+            self._training.compute_scoring_prior,
             self._source.loader,
             None if baseline_model is None else prepare_baseline(baseline_model, model),
         )
@@ -377,8 +377,8 @@ class Member:
     def compare_versions(self, versions: Iterable[Version | int] | None = None) -> VersionComparison:
         """Score ``baseline_model`` and ``versions`` on ``validation_loader``, in total and by class.
 
-        The default is the last four versions that are not withdrawn. The call sends no report, and changes
-        neither the model nor a round in progress.
+        The default is the last four stored versions that are not withdrawn, and the model that
+        ``load_version`` selects. The call sends no report, and changes neither the model nor a round.
         """
         with unshard_model(self._model):
             if not self._training.is_in_round:

@@ -232,9 +232,12 @@ class RoundTrainer:
             raise InvalidInputError("round_not_started", f"Call start_round before {caller}.")
         return self._round
 
-    def _count_classes(self, mapping: ClassMapping | None, row_count: int) -> Array:
+    def _count_classes(
+        self, mapping: ClassMapping | None, row_count: int, label_counts: Array | None = None
+    ) -> Array:
         """Return the number of samples of each label, including those that have none."""
-        counts, label_count = self._count_labels(), len(mapping.label_names) if mapping else row_count
+        counts = self._count_labels() if label_counts is None else label_counts
+        label_count = len(mapping.label_names) if mapping else row_count
         if counts[label_count:].any():
             raise InvalidInputError(
                 "invalid_labels",
@@ -242,9 +245,11 @@ class RoundTrainer:
             )
         return np.pad(counts[:label_count], (0, max(label_count - len(counts), 0)))
 
-    def compute_log_prior(self, mapping: ClassMapping | None, row_count: int) -> Tensor:
-        """Return the member's log prior of each of the classifier's rows."""
-        counts = self._count_classes(mapping, row_count)
+    def compute_log_prior(
+        self, mapping: ClassMapping | None, row_count: int, label_counts: Array | None = None
+    ) -> Tensor:
+        """Return the log prior of each of the classifier's rows, by default that of the training batches."""
+        counts = self._count_classes(mapping, row_count, label_counts)
         return compute_log_prior(
             mapping.map_class_counts(counts) if mapping else counts, self.recipe.prior_offset
         )

@@ -143,6 +143,11 @@ class LocalTraining:
     def limit_loader(self, shards: Iterable[Any]) -> Iterable[Any]:
         return self._data.limit_loader(shards)
 
+    def compute_scoring_prior(self, mapping: ClassMapping | None, row_count: int) -> Tensor:
+        """Return the log prior of the member's data, whose class mix a sampler changes only for training."""
+        counts = self._data.get_distinct_counts() if self.source.class_counts is None else None
+        return self.trainer.compute_log_prior(mapping, row_count, counts)
+
     def _count_labels(self) -> Array:
         return self._data.get_label_counts() if self.source.class_counts is None else self.source.class_counts
 
