@@ -126,7 +126,8 @@ def test_withdrawal_removes_the_classifier_and_the_next_merge_replaces_it(federa
     path = client.download_model(1, refitted=True)
     assert path == client.download_model(rollback, refitted=True) != withdrawn_path
     verified = client.verify_model(path, 1)
-    assert (verified.refitted_by, verified.status) == (version.number, client.get_version(1).status)
+    assert client.get_version(1).status == "approved"  # No report has scored the new classifier.
+    assert (verified.refitted_by, verified.status) == (version.number, "unreviewed")
 
 
 def test_refitted_model_has_the_classes_that_were_added_after_its_version(federation):
