@@ -1,0 +1,121 @@
+"""Confirmed data and training that are lost, or reported as lost."""
+
+import numpy as np
+import pytest
+
+from fedmerge import merge_updates, verify_evidence
+from fedmerge.errors import FedmergeError
+from fedmerge.merge.api import OldBase
+from tests.api.federation import Federation
+from tests.archive.support import destroy_all_disks, run_archive_command, wait_until_archived
+from tests.end_to_end.test_deletion import list_stored_ids
+from tests.end_to_end.test_evidence import export_evidence
+from tests.end_to_end.test_history_pages import ROUND_COUNT, run_reviewed_rounds, wait_for_page
+from tests.known_issues.support import PromiseViolationError, check_promise
+from tests.support import recovery
+from tests.support.federations import start_federation
+from tests.support.restores import restore_backup, run_cluster_command
+from tests.support.waiting import wait_until
+from tests.torch.test_member import Alliance, create_batches, train_model
+
+
+def invert_bytes(path):
+    path.write_bytes(bytes(byte ^ 255 for byte in path.read_bytes()))
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Only chunks hold the history pages.")
+def test_backup_of_the_metadata_restores_the_reports_of_old_versions(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=100)
+    run_reviewed_rounds(federation, ROUND_COUNT)
+    federation.operator.change_retention(keep_inputs=1, keep_versions=5)
+    wait_for_page(cluster)
+    assert len(federation.operator.list_evaluations()) == ROUND_COUNT
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    destroy_all_disks(cluster)
+    restore_backup(cluster, tmp_path / "backup")
+    count = len(federation.operator.list_evaluations())
+    check_promise(count == ROUND_COUNT, f"{count} of {ROUND_COUNT} versions still have their reports.")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="An offloaded file has one copy.")
+def test_offloaded_version_survives_the_damage_of_one_file(start_cluster, tmp_path):
+    cluster, directory = start_cluster(node_count=2), tmp_path / "archive"
+    federation = Federation(cluster, tmp_path)
+    run_archive_command(cluster, "configure", directory.as_uri())
+    federation.publish_round()
+    first_ids = list_stored_ids(cluster)
+    for seed in range(1, 7):
+        federation.publish_round(10 * seed)
+    federation.operator.change_retention(keep_inputs=1, keep_versions=5)
+    wait_until(lambda: first_ids.isdisjoint(list_stored_ids(cluster)), "the offloading of round 1")
+    for object_id in first_ids:
+        invert_bytes(directory / "objects" / object_id / "0")
+    cluster.restart(*cluster.nodes)  # Empties the caches.
+
+    def request_model():
+        response = federation.send("download_model", "a", version=1)
+        return (response.status == 200 or b"archive_corrupt" in response.data) and response
+
+    response = wait_until(request_model, "a read of the archive")
+    check_promise(response.status == 200, f"Version 1 cannot be downloaded: {response.data}")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="The merge uses a late update without its old base."
+)
+def test_late_update_whose_base_is_unreadable_is_rejected_or_undoes_no_round():
+    old_base, last_change = recovery.BASE, recovery.create_change(99)
+    base = old_base | {recovery.WEIGHT: old_base[recovery.WEIGHT] + last_change}
+    updates = [recovery.create_update(base, recovery.create_change(member), 1) for member in range(3)]
+    updates += [recovery.create_update(old_base, recovery.create_change(member), 0) for member in (3, 4)]
+
+    def measure_undone_fraction(old_model):
+        result = merge_updates(recovery.SPEC, updates, base_model=base, old_bases={0: OldBase(1, old_model)})
+        change = result.tensors[recovery.WEIGHT] - base[recovery.WEIGHT]
+        return -np.vdot(change, last_change) / np.vdot(last_change, last_change)
+
+    assert abs(measure_undone_fraction(old_base)) < 0.03
+    fraction = measure_undone_fraction(None)
+    check_promise(fraction < 0.03, f"The version undoes {fraction:.0%} of its base's round.")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="Only the optimizer's state has a round's progress."
+)
+def test_checkpoint_that_is_loaded_before_start_round_is_not_overwritten_silently(
+    create_federation, tmp_path, caplog, recwarn
+):
+    alliance = Alliance(create_federation, tmp_path, quorum=3)
+    member, trained_model = alliance.create_member(0)
+    member.start_round()
+    train_model(member, trained_model, create_batches(0))
+    member, model = alliance.create_member(0)
+    model.load_state_dict(trained_model.state_dict())
+    caplog.clear()
+    recwarn.clear()
+    try:
+        member.start_round()
+    except FedmergeError:
+        return
+    is_kept = model[0].weight.equal(trained_model[0].weight)
+    check_promise(is_kept or caplog.records or recwarn.list, "start_round overwrote the checkpoint silently.")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="No statement signs a cancellation.")
+def test_evidence_does_not_call_a_cancelled_upload_lost_after_a_restore(start_cluster, tmp_path):
+    cluster, url = start_cluster(node_count=2), (tmp_path / "archive").as_uri()
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=100)
+    client = federation.clients["member-00"]
+    run_archive_command(cluster, "configure", url)
+    version = federation.run_round()
+    receipt = client.upload(federation.create_update(0, version.number))
+    federation.operator.cancel_round(round_number=receipt.round)
+    wait_until_archived(cluster)
+    destroy_all_disks(cluster)
+    restore_backup(cluster, "--from-archive", url)
+    federation.operator.confirm_members()
+    federation.run_round()
+    report = verify_evidence([export_evidence(client, tmp_path)], [client.credentials.ca_certificate])
+    (outcome,) = (item.outcome for item in report.receipts if item.round == receipt.round)
+    check_promise(outcome == "cancelled", f"The upload of the cancelled round has {outcome=}.")

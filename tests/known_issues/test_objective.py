@@ -1,0 +1,106 @@
+"""Promise 5 holds only for an objective whose targets are the merge's own output."""
+
+import copy
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from fedmerge import Update, merge_updates
+from fedmerge.torch import create_update, derive_spec, load_model
+from fedmerge.torch.model.state import copy_model_arrays
+from tests.known_issues.support import PromiseViolationError, check_promise
+from tests.merge.averaging.support import create_linear_spec, stack_arrays
+from tests.merge.averaging.test_extrapolation import EQUAL_SHARES, create_round, merge_with_base
+from tests.merge.averaging.test_kronecker import DenseLayer, fold_tensors
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="The objective's targets include the extrapolation."
+)
+def test_version_scores_no_worse_on_the_uploaded_weights_than_their_importance_weighted_mean():
+    spec = create_linear_spec((24, 30))
+    members, base = create_round(spec)
+    base["weight"] = base["weight"] - np.float32(0.25)  # All members have this change in common.
+    result = merge_updates(spec, [Update(arrays, 10_000) for arrays in members], base_model=base)
+    layer = DenseLayer(members, EQUAL_SHARES, has_base=True)
+    objective, mean_objective = map(layer.evaluate, (fold_tensors(result.tensors), layer.compute_mean()))
+    check_promise(objective <= 1.001 * mean_objective, f"{objective=:.3g}, {mean_objective=:.3g}")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="The objective omits rows that promise 7 withholds."
+)
+def test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs():
+    spec = create_linear_spec(has_bias=False)
+    members, base = create_round(spec, "diagonal")
+    for member in members[1:]:
+        member["weight/weight"][0] = base["weight"][0]
+    fisher, values = (stack_arrays(members, f"{prefix}/weight") for prefix in ("fisher", "weight"))
+    expected = np.average(values, axis=0, weights=fisher / fisher.mean(axis=(1, 2), keepdims=True) + 0.01)
+    errors = np.abs(merge_with_base(spec, members, base)["weight"] - expected).max(axis=1)
+    assert errors[1:].max() < 1e-5
+    check_promise(errors[0] < 1e-5, f"Row 0 differs from the importance-weighted mean by {errors[0]:.3g}.")
+
+
+def compute_squared_error(model, batch):
+    return nn.functional.mse_loss(model(batch[0]), batch[1])
+
+
+def fit_regression(model, batches):
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
+    for batch in batches:
+        optimizer.zero_grad()
+        compute_squared_error(model, batch).backward()
+        optimizer.step()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="The extrapolation continues past converged members."
+)
+def test_version_of_converged_members_has_about_their_loss():
+    torch.set_num_threads(1)
+    old_targets, new_targets = torch.randn(2, 16, 6) / 4
+
+    def draw_batches(targets, count):
+        inputs = torch.randn(count, 100, 16)
+        return list(zip(inputs, inputs @ targets + 0.1 * torch.randn(count, 100, 6), strict=True))
+
+    model = nn.Sequential(nn.Linear(16, 32), nn.ReLU(), nn.Linear(32, 6))
+    fit_regression(model, draw_batches(old_targets, 300))
+    targets, base, updates, losses = old_targets + new_targets / 2, copy_model_arrays(model), [], []
+    (test_batch,) = draw_batches(targets, 1)
+    for _ in range(4):
+        own_model, batches = copy.deepcopy(model), draw_batches(targets, 30)
+        fit_regression(own_model, batches * 5)
+        losses.append(compute_squared_error(own_model, test_batch).item())
+        updates.append(
+            create_update(own_model, batches, base_model=base, loss_function=compute_squared_error)
+        )
+    spec = derive_spec(model, test_batch, loss_function=compute_squared_error)
+    load_model(model, merge_updates(spec, updates, base_model=base, thread_count=1).tensors)
+    loss = compute_squared_error(model, test_batch).item()
+    check_promise(loss <= 1.5 * max(losses), f"The version has {loss=:.3g}, and the members {losses=}.")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="The head's rows are rounded again after the guard."
+)
+def test_published_weight_norm_head_has_the_objective_of_its_manifest():
+    centers, head = torch.randn(16, 48), nn.utils.parametrizations.weight_norm(nn.Linear(48, 16))
+    model = nn.Sequential(nn.Linear(48, 48).requires_grad_(False), nn.ReLU(), head).bfloat16()
+    spec, base, updates = derive_spec(model, centers.bfloat16()), copy_model_arrays(model), []
+    for index in range(3):
+        labels = (5 * index + torch.randint(8, (640,))) % 16
+        inputs = (centers[labels] + 0.5 * torch.randn(640, 48)).bfloat16()
+        load_model(model, base)
+        optimizer = torch.optim.AdamW(head.parameters(), 0.01)
+        for rows in torch.randint(640, (30, 64)):
+            optimizer.zero_grad()
+            nn.functional.cross_entropy(model(inputs[rows]), labels[rows]).backward()
+            optimizer.step()
+        updates.append(create_update(model, [(inputs, labels)], base_model=base, spec=spec))
+    result = merge_updates(spec, updates, base_model=base)
+    (score,) = merge_updates(spec, updates, base_model=base, scored_models=[result.tensors]).model_objectives
+    check_promise(score == pytest.approx(result.objective, rel=1e-3), f"{score=}, {result.objective=}")

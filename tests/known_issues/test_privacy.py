@@ -1,0 +1,165 @@
+"""Promise 7: a member's downloads reveal no more of another's change than a merge of three."""
+
+import numpy as np
+import pytest
+import torch
+
+import fedmerge
+import fedmerge.torch
+from fedmerge import Update, create_mlp_spec, merge_updates, read_model
+from fedmerge.client.blinding import (
+    blind_update,
+    choose_noise_variances,
+    compute_max_explained_share,
+    sketch_tensors,
+)
+from fedmerge.formats.model_file import ModelArrays
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS
+from tests.end_to_end.test_differencing import History
+from tests.known_issues.support import PromiseViolationError, check_promise
+from tests.merge import test_rare_buffers as buffers
+from tests.merge.test_rare_changes import list_downloads, merge_changes
+from tests.support.catalogs import create_class_names
+from tests.support.recovery import (
+    BASE,
+    MAX_EXPLAINED_SHARE,
+    SAMPLING_TOLERANCE,
+    SPEC,
+    WEIGHT,
+    compute_explained_shares,
+    create_change,
+    create_update,
+)
+from tests.support.restores import revert_to_backup, run_cluster_command
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
+from tests.torch.stream_training import CENTERS, CLASS_NAMES, CatalogFederation, create_batch, create_model
+
+
+def check_hidden(known, change, max_share=MAX_EXPLAINED_SHARE + SAMPLING_TOLERANCE):
+    (share,) = compute_explained_shares(known, [change])
+    check_promise(share < max_share, f"A fit recovers {share:.2f} of the change; expected under {max_share}.")
+
+
+def list_repetition_downloads(earlier, later):
+    """Merge ``earlier``, and then ``later`` with the SDK's blinding. Both map members to their changes.
+
+    Return the downloads of both merges, and what member 0 knows of its own uploads.
+    """
+    max_share, updates = compute_max_explained_share(len(earlier), 1), []
+    for member, change in later.items():
+        changes = [change, *([earlier[member]] if member in earlier else [])]
+        sketch, *earlier_sketches = (sketch_tensors(ModelArrays({WEIGHT: item})) for item in changes)
+        variances = choose_noise_variances(sketch, earlier_sketches, max_share)
+        updates.append(blind_update(SPEC, create_update(BASE, change, 0), BASE, variances, 1))
+    results = merge_changes(earlier.values()), merge_updates(SPEC, updates, base_model=BASE, thread_count=1)
+    return [*list_downloads(*results), earlier[0], updates[0].tensors[WEIGHT] - BASE[WEIGHT]]
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Sketches cover only tensors and rows.")
+def test_repeated_columns_do_not_reveal_those_of_an_absent_member():
+    earlier = {member: create_change(member) for member in range(5)}
+    later = {m: np.hstack([earlier[m][:, :32], create_change(m, 1)[:, 32:]]) for m in range(4)}
+    check_hidden([array[:, :32] for array in list_repetition_downloads(earlier, later)], earlier[4][:, :32])
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="The first merge is at the bound.")
+def test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bound():
+    earlier, later = ({member: create_change(member) for member in (0, 1, last)} for last in (2, 3))
+    check_hidden(list_repetition_downloads(earlier, later), earlier[2])
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Only parameters are blinded.")
+def test_repeated_merge_does_not_reveal_the_running_statistics_of_an_absent_member():
+    spec, base, updates = buffers.NETWORK_SPEC, buffers.BASE, buffers.train_members(5)
+    variances = {tensor.name: 1 / compute_max_explained_share(5, 1) - 1 for tensor in spec.tensors}
+    blinded = [blind_update(spec, update, base, variances, 1) for update in updates[:4]]
+    items = buffers.merge_members(updates), buffers.merge_members(blinded), updates[0], updates[4]
+    name = "depthwise_norm.running_mean"
+    *known, change = (item.tensors[name] - base[name] for item in items)
+    check_hidden(known, change, max_share=0.95)  # Three vectors explain part of any ten elements.
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="Members blind only after a rollback or a restore."
+)
+def test_changes_that_recur_in_the_next_round_do_not_reveal_an_absent_member(shared_cluster, tmp_path):
+    history, models = History(shared_cluster, tmp_path, 0, member_count=4), [BASE]
+    for base_version, clients in enumerate((history.clients, history.clients[:3])):
+        for member, client in enumerate(clients):
+            receipt = client.upload(create_update(models[-1], create_change(member), base_version))
+        if base_version:
+            history.operator.change_round(deadline_seconds=0.001, round_number=receipt.round)
+        version = client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
+        models.append(read_model(history.clients[0].download_model(version)))
+    check_hidden([*(m[WEIGHT] - BASE[WEIGHT] for m in models[1:]), create_change(0)], create_change(3))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="Members blind only the first merge after a restore."
+)
+def test_second_merge_after_a_restore_that_lost_two_hides_an_absent_member(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    history = History(cluster, tmp_path, 0, member_count=4)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+
+    def run_two_rounds(absent_members):
+        """Return the change of the second version. Each member's change depends only on the depth."""
+        for history.absent_members in (set(), absent_members):
+            history.run_round()
+        first, second = (read_model(history.clients[0].download_model(n)) for n in history.ancestry[-2:])
+        return second[WEIGHT] - first[WEIGHT]
+
+    lost_change = run_two_rounds(set())
+    revert_to_backup(cluster, tmp_path / "backup")
+    history.ancestry = [history.operator.get_version().number]
+    check_hidden([lost_change, run_two_rounds({3}), history.changes[0, 2]], history.changes[3, 2])
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Weight decay counts as a change.")
+def test_weight_decay_of_the_others_does_not_reveal_the_rows_that_one_member_trained():
+    changes = np.array([create_change(member) for member in range(5)])
+    changes[1:, 32:] = -0.01 * BASE[WEIGHT][32:]
+    known = [*list_downloads(merge_changes(changes)), BASE[WEIGHT]]
+    check_hidden([array[32:] for array in known], changes[0, 32:])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="Rounding hardly alters a row with one large element."
+)
+def test_sparse_change_of_a_class_of_one_member_is_hidden_as_by_a_third_input():
+    names, generator = create_class_names(100), np.random.default_rng(0)
+    spec = create_mlp_spec((128, 100), class_names=names)
+    base = {tensor.name: generator.standard_normal(tensor.shape, np.float32) for tensor in spec.tensors}
+    updates = []
+    for index, class_count in enumerate((100, 10, 10)):
+        model = {name: array[:class_count] for name, array in base.items()}
+        model[WEIGHT] = model[WEIGHT] + 0.1 * np.eye(class_count, 128, index, np.float32)
+        fisher = {name: np.ones_like(array) for name, array in model.items()}
+        updates.append(Update.from_arrays(model, fisher, 100, class_names=names[:class_count]))
+    published, trained = (
+        (item.tensors[WEIGHT] - base[WEIGHT])[10:]
+        for item in (merge_updates(spec, updates, base_model=base), updates[0])
+    )
+    check_hidden([published], trained, max_share=0.95)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="A plain dictionary identifies no state directory."
+)
+def test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory(create_federation, tmp_path):
+    """The operator can average away noise that differs between rounds."""
+
+    def compute_rare_mean(config_path, added_label):
+        client, model = fedmerge.Client(config_path), create_model()
+        base_model = dict(read_model(client.download_model(0)))
+        fedmerge.torch.load_model(model, base_model, spec=client.get_spec())
+        loader = [create_batch([0, 1, 2], 0), (CENTERS[[3, added_label]], torch.tensor([3, added_label]))]
+        update = fedmerge.torch.create_update(
+            model, loader, base_model=base_model, class_names=CLASS_NAMES, spec=client.get_spec()
+        )
+        return update.arrays[CLASS_STATISTIC_KEYS.means][3].astype(np.float32)
+
+    paths = CatalogFederation(create_federation, tmp_path).paths
+    first, repeated, other = (compute_rare_mean(paths[i], label) for i, label in ((0, 0), (0, 1), (1, 2)))
+    ratio = np.linalg.norm(repeated - first) / np.linalg.norm(other - first)
+    check_promise(ratio < 0.1, f"One member's noise differs {ratio:.2f} times as much as two members' noise.")
