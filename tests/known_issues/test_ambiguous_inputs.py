@@ -1,4 +1,4 @@
-"""Mistakes that are accepted, because valid input has the same form."""
+"""Input that is misread, because other input has the same form."""
 
 import pytest
 import torch
@@ -7,8 +7,7 @@ from torch import nn
 from fedmerge import InvalidInputError
 from fedmerge.formats.class_list import read_class_list
 from fedmerge.torch import create_update
-
-# pytest.raises fails with pytest.fail.Exception if the call succeeds.
+from tests.torch.test_personalization import assert_accuracy_is_preserved
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It resembles an untrained classifier.")
@@ -22,3 +21,13 @@ def test_title_without_a_known_word_is_refused(tmp_path):
     (tmp_path / "classes.txt").write_text("Northern assortment\nOat milk\nRye bread\nGreen tea\n")
     with pytest.raises(InvalidInputError):
         read_class_list(tmp_path / "classes.txt")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The copies resemble distinct samples.")
+def test_strongly_augmented_copies_of_held_out_samples_are_not_fitted():
+    def create_loader(inputs, labels):
+        copies = torch.cat([inputs + 1.5 * torch.randn_like(inputs) for _ in range(8)])
+        dataset = torch.utils.data.TensorDataset(copies, labels.repeat(8))
+        return torch.utils.data.DataLoader(dataset, 32, shuffle=True)
+
+    assert_accuracy_is_preserved(create_loader, nn.Sequential)
