@@ -24,6 +24,9 @@ No two designs were timed. The options were compared on those scripts and on sim
 | Prefer the source with the later time | A trial restore is later than the archive's last change. |
 | **Refuse, and let `--continue-from` select** | Chosen. The result is never complete, and the discarded logs cannot end its suspension. |
 
+The logs of a trial restore continue an archive that has not changed since. Taking them without proof was tried first, but the next `configure` would then apply the
+trial's deletions to the archive. So an incomplete recovery between an archive and the logs counts as a divergence. A real cluster archives its own epoch.
+
 An epoch also lists the epochs that the operator has abandoned, so that a node that was down during that decision causes no second refusal. A backup or
 an archive is never dropped for that reason. A forced quorum after which no node has started has confirmed nothing, so it is repeated from later logs.
 
@@ -34,11 +37,12 @@ A log counts if it is in the selected state's epoch, or if that state shows that
 - no log is in that epoch, because other machines can have served under the same names;
 - a node has a release without a log, which confirms commits that no log has;
 - the backup or the archive has a command or a version that every log lacks;
-- the archive that the state names has later changes, although the command was not given it;
-- an incomplete recovery lies between the archive and the logs, which may be those of a trial restore.
+- the archive that the state names has later changes, although the command was not given it.
 
 A survivor's etcd is exempt from the third rule: after a crash under load it is often ahead by an unconfirmed commit.
 
 ## Not done
+
+The logs of a trial restore from a backup continue that backup, exactly as a real restore's do. Passing the same file again takes those logs.
 
 An outdated image of a disk still looks current to a recovery that has no later backup, and reaches no later archive. Nothing on it shows its age.

@@ -1,5 +1,6 @@
 """A cluster deletes nothing, in the archive or on its disks, because its metadata does not know it."""
 
+import shutil
 import time
 
 import pytest
@@ -20,6 +21,7 @@ from tests.support.federations import start_federation
 from tests.support.restores import (
     delete_commit_logs,
     delete_etcd_data,
+    delete_metadata,
     restore_backup,
     revert_commit_logs,
     run_cluster_command,
@@ -73,6 +75,33 @@ def test_complete_recovery_resumes_archiving_only_if_it_continues_the_archive(
     assert not is_mounted or (report["is_complete"], report["has_later_archive"]) == (False, True)
     wait_until(lambda: "paused" in wait_for_archive_error(cluster), "the pause")
     assert set(list_files(backend)) == names
+
+
+def test_real_cluster_takes_the_archive_back_from_a_trial_restore(directory_url, start_cluster, tmp_path):
+    cluster, directory = start_cluster(node_count=2), tmp_path / "off site"
+    federation = start_federation(cluster, tmp_path, 3)
+    run_archive_command(cluster, "configure", directory_url)
+    wait_until_archived(cluster)
+    cluster.kill(*cluster.nodes)
+    shutil.copytree(cluster.data_directory, tmp_path / "real")
+    destroy_all_disks(cluster)
+    restore_backup(cluster, "--from-archive", directory_url)
+    run_archive_command(cluster, "configure", directory_url)
+    wait_until_archived(cluster)
+    cluster.kill(*cluster.nodes)
+    destroy_all_disks(cluster)
+    delete_metadata(cluster)
+    shutil.copytree(tmp_path / "real", cluster.data_directory, dirs_exist_ok=True)
+    cluster.restart(*cluster.nodes)
+
+    assert "Another cluster" in wait_for_archive_error(cluster)
+    arguments = create_arguments(cluster, "configure", directory_url)
+    assert_command_fails("archive_in_use", "--abandon-data", *arguments)
+    run_archive_command(cluster, "configure", directory_url, "--abandon-data")
+    federation.run_round()
+    wait_until_archived(cluster)
+    assert {path.name.partition("-")[0] for path in (directory / "log").iterdir()} == {"0"}
+    run_archive_command(cluster, "verify")
 
 
 def test_nodes_keep_what_an_outdated_backup_lacks_until_the_members_are_confirmed(start_cluster, tmp_path):

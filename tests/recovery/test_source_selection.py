@@ -83,7 +83,9 @@ def simulate_history(generator):
                 result = select_source(sources, generator.choice(result.branches).name)
             site.epoch = create_child(result.source, next(ids), result.is_complete)
             site.revision, site.started_names = 1, frozenset()
-            site.commits = result.source.state.audit_keys | {f"recovery {site.epoch.number}"}
+            site.commits = result.source.state.audit_keys | {
+                f"{'recovery' if result.is_complete else 'loss'} {site.epoch.number}"
+            }
         if action == "copy":
             copies.append(site.create_source(generator.choice(["backup", "archive"])))
         if action != "copy" or not site.started_names:
@@ -91,14 +93,21 @@ def simulate_history(generator):
     return sites, copies
 
 
+def has_commits_of(source, other):
+    """After a loss, a state that has not been archived since can be that of a trial restore."""
+    later_commits = source.state.audit_keys - other.state.audit_keys
+    may_be_trial = other.kind == "archive" and any(key.startswith("loss") for key in later_commits)
+    return other.state.audit_keys <= source.state.audit_keys and not may_be_trial
+
+
 def check_result(result, sources, site):
     def list_lacking_sources(source):
-        return [other for other in sources if not other.state.audit_keys <= source.state.audit_keys]
+        return [other for other in sources if not has_commits_of(source, other)]
 
     if isinstance(result, Divergence):
         assert all(map(list_lacking_sources, sources))
         for source in sources:
-            assert any(source.state.audit_keys <= branch.state.audit_keys for branch in result.branches)
+            assert any(has_commits_of(branch, source) for branch in result.branches)
         for branch in result.branches:
             selection = select_source(sources, branch.name)
             assert (selection.source, selection.is_complete) == (branch, False)
@@ -148,9 +157,9 @@ def test_logs_that_lack_a_command_of_a_backup_or_an_archive_are_outdated(kind, e
     assert expected or selection.required_log_count == 0
 
 
-def test_logs_of_a_trial_restore_prove_nothing_although_the_archive_has_not_changed():
+def test_logs_of_a_trial_restore_do_not_replace_an_archive_that_has_not_changed():
     archive = create_source("archive", Epoch(), 10, "x")
-    assert not select_source([archive, *create_logs(create_child(archive, 5), 3, "xz")]).is_complete
+    assert isinstance(select_source([archive, *create_logs(create_child(archive, 5), 3, "xz")]), Divergence)
     assert select_source([archive, *create_logs(create_child(archive, 5, True), 3, "xz")]).is_complete
 
 
@@ -179,3 +188,7 @@ def test_records_decide_where_an_earlier_release_has_recorded_no_ancestry(log_ep
     assert select_source([create_source("backup", Epoch(), backup_revision, "x"), *logs]).is_complete
     diverged = create_source("backup", Epoch(), backup_revision, "xy")
     assert isinstance(select_source([diverged, *logs]), Divergence)
+
+
+def test_epoch_without_ancestors_is_stored_as_in_release_0_4_0():
+    assert Epoch(cluster_id="a").model_dump() == {"cluster_id": "a", "number": 0}

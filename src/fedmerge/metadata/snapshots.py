@@ -1,7 +1,10 @@
 """The metadata at one revision, and the order of such states across recoveries."""
 
+import operator
 from dataclasses import dataclass
 from itertools import takewhile
+
+from pydantic import Field
 
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.metadata.keys import Key, Record
@@ -33,8 +36,9 @@ class Epoch(StoredRecord):
 
     cluster_id: str = ""
     number: int = 0
-    ancestors: tuple[Ancestor, ...] = ()
-    abandoned_numbers: tuple[int, ...] = ()
+    # Release 0.4.0 compares two copies of this record, including the fields that it does not know.
+    ancestors: tuple[Ancestor, ...] = Field(default=(), exclude_if=operator.not_)
+    abandoned_numbers: tuple[int, ...] = Field(default=(), exclude_if=operator.not_)
 
     def find_ancestor(self, number: int) -> Ancestor | None:
         return next((ancestor for ancestor in self.ancestors if ancestor.number == number), None)

@@ -177,7 +177,7 @@ def _require_selection(
     if isinstance(result, Divergence):
         raise ConflictError(
             "sources_diverged",
-            "Each of these sources has changes that the others lack: "
+            "These sources belong to different histories: "
             f"{'; '.join(map(_format_source, result.branches))}. Run the command again with "
             f"{' or '.join(f'`--continue-from {source.name}`' for source in result.branches)}. "
             "That discards the changes of the others, and suspends all tokens.",

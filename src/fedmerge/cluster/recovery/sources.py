@@ -111,6 +111,8 @@ def _get_rank(source: Source) -> tuple[bool, tuple[int, int], bool, str]:
 def _replaces_source(source: Source, other: Source) -> bool:
     """Whether a recovery from ``source`` may drop ``other`` without the operator's decision."""
     epoch, other_epoch = source.state.epoch, other.state.epoch
+    if other.kind == "archive" and other_epoch.number not in epoch.list_lossless_numbers():
+        return False  # A trial restore continues it too. A real one takes it over, with a new snapshot.
     if source.state.continues_state(other.state):
         return True
     if other.is_explicit:
@@ -138,13 +140,8 @@ def _assess_logs(source: Source, sources: Sequence[Source]) -> Selection:
     selection = Selection(source, discarded, missing_logs, 1 if is_superseded else source.required_log_count)
     # A survivor's etcd can be ahead of all logs by a commit that nobody has confirmed.
     is_ahead = source.is_explicit and not any(log.state.has_records_of(source.state) for log in current_logs)
-    # A trial restore continues the archive too, while the real cluster confirms commits beside it.
-    may_be_trial = any(
-        other.kind == "archive" and other.state.epoch.number not in epoch.list_lossless_numbers()
-        for other in sources
-    )
     # A node of a release without a log confirms commits that no log has.
     has_logs = is_upgraded(members[name] for name in missing_logs if not members[name].is_restored)
-    if discarded or may_be_trial or not has_logs or (is_ahead and selection.is_complete) or not members:
+    if discarded or not has_logs or (is_ahead and selection.is_complete) or not members:
         return selection.reject_proof()
     return selection
