@@ -316,13 +316,13 @@ def test_restarted_program_gets_the_configuration_of_its_unfinished_round(create
 
 def test_continued_round_needs_no_version_before_its_base(create_federation, tmp_path):
     alliance = Alliance(create_federation, tmp_path, importance="diagonal", quorum=3)
-    alliance.run_round()
-    base = alliance.run_round()
+    alliance.run_round(range(3))
+    base = alliance.run_round(range(3))
+    assert base.manifest.mean_step_digest is None  # So the momentum comes from the cached version 1.
     alliance.operator.approve_version(base.number)
-    training_id = train_member(alliance.paths[3]).training_id
+    train_member(alliance.paths[0])
     alliance.operator.change_retention(keep_versions=5)
     for _ in range(4):
-        alliance.run_round(range(3))
+        alliance.run_round([1, 2, 3])
     wait_until(lambda: alliance.operator.list_versions()[1].is_removed, "the removal of version 1")
-    member = create_member(alliance.paths[3])
-    assert (member.start_round(), member.training_id) == (base, training_id)
+    assert create_member(alliance.paths[0]).start_round() == base
