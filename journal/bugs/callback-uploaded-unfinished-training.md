@@ -1,6 +1,6 @@
 # A callback uploaded an unfinished training, or lost a finished one
 
-**Found by** independent tests, and a reading of the code for the last row.
+**Found by** independent tests, and a reading of the code for the last two rows.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
@@ -9,6 +9,7 @@
 | A kill after a checkpoint, or a SIGTERM's checkpoint, restarted at step 0 | `on_save` wrote the marker, late or never | The marker comes first, and `trainer_state.json` proves completeness |
 | A restart after the last epoch dropped the EMA | Lightning skips `on_train_end` | The callback runs the start and end hooks |
 | `fast_dev_run` discarded an unfinished round | It has no `ckpt_path` | A trial run continues the round |
+| Without reliable file times, `save_total_limit` deleted the new round's checkpoints | `Trainer` then rotates by step | Earlier rounds' checkpoints go first |
 
 **Cost.** A script with its own early stopping must call `mark_training_finished()`. `max_time` beside another limit counts for each job, since a
 restored timer would stop every later one at once. The callbacks wrap more private methods: `_save_checkpoint`, `_save`, `dump_checkpoint` and `_run_stage`.

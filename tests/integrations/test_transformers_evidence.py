@@ -1,10 +1,13 @@
 """Which weights a ``Trainer`` script means, in which class order, and whether its training has finished."""
 
+import os
+
 import peft
 import pytest
 import schedulefree
 import torch
 import transformers
+from huggingface_hub import PyTorchModelHubMixin
 from safetensors.torch import load_file
 from torch import nn
 from torch.nn import functional
@@ -20,7 +23,13 @@ from tests.integrations.scripts import (
     Interruption,
     assert_same_weights,
 )
-from tests.integrations.test_transformers import add_member, create_lora_model, create_model, create_trainer
+from tests.integrations.test_transformers import (
+    Interrupter,
+    add_member,
+    create_lora_model,
+    create_model,
+    create_trainer,
+)
 from tests.torch.stream_training import read_update
 
 ALL_NAMES = [*LABEL_NAMES, "milk"]
@@ -46,6 +55,10 @@ class PlainModel(nn.Module):
         }
 
 
+class HubModel(PlainModel, PyTorchModelHubMixin):
+    """Its ``save_pretrained`` takes no state dictionary, and ``Trainer`` does not call it."""
+
+
 def load_vit(directory, initial_model):
     model = transformers.ViTForImageClassification.from_pretrained(directory)
     assert list(model.config.id2label.values()) == ALL_NAMES
@@ -63,7 +76,12 @@ def load_plain_model(directory, initial_model):
 
 @pytest.mark.parametrize(
     ("create", "load"),
-    [(create_model, load_vit), (create_lora_model, load_adapter), (PlainModel, load_plain_model)],
+    [
+        (create_model, load_vit),
+        (create_lora_model, load_adapter),
+        (PlainModel, load_plain_model),
+        (HubModel, load_plain_model),
+    ],
 )
 def test_model_that_the_script_saves_in_a_round_follows_its_labels(create_federation, tmp_path, create, load):
     class Saver(transformers.TrainerCallback):
@@ -163,6 +181,17 @@ def test_round_resumes_from_its_last_complete_checkpoint(federation, tmp_path):
     )
     trainer.train(resume_from_checkpoint=True)
     assert recorder.steps[0] == 6
+
+
+def test_rotation_without_reliable_times_keeps_the_rounds_checkpoint(federation, tmp_path, monkeypatch):
+    monkeypatch.setattr(os.path, "getmtime", lambda path: 0.0)
+    add_member(trainer := create_trainer(tmp_path, save_total_limit=1), federation.paths[0])
+    trainer.train()
+    federation.publish_round()
+    trainer.add_callback(Interrupter)
+    with pytest.raises(Interruption):
+        trainer.train()
+    assert [path.name for path in (tmp_path / "trainer").glob("checkpoint-*")] == ["checkpoint-5"]
 
 
 def test_update_has_the_result_of_a_schedule_free_optimizer(federation, tmp_path, caplog):

@@ -6,7 +6,7 @@ the rows and names of its labels, as after the round.
 
 import copy
 import json
-import os
+import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from contextvars import ContextVar
@@ -68,15 +68,21 @@ def _save_pretrained(model: Any, *args: Any, **options: Any) -> Any:
             if order is not None:
                 stack.enter_context(_name_classes(model, order.mapping.row_names))
         elif order is not None:
-            options["state_dict"] = _select_label_state(model, options.get("state_dict"))
+            state = _select_label_state(model, options.get("state_dict"))
+            if "state_dict" in options:
+                options["state_dict"] = state
+            else:  # Not every save_pretrained has that argument.
+                stack.enter_context(
+                    _replace_attribute(model, "state_dict", lambda *_, **__: copy.copy(state))
+                )
             stack.enter_context(_name_classes(model, order.mapping.label_names))
         return type(model).save_pretrained(model, *args, **options)
 
 
 def _save_model_files(trainer: Any, output_dir: Any = None, state_dict: dict[str, Any] | None = None) -> None:
-    """``Trainer`` itself writes a model without ``save_pretrained``."""
+    """``Trainer`` itself writes a model that is neither from transformers nor from peft."""
     model = trainer.model
-    if not _is_saving_checkpoint.get() and not hasattr(model, "save_pretrained") and find_label_order(model):
+    if not _is_saving_checkpoint.get() and find_label_order(model):
         state_dict = _select_label_state(model, state_dict)
     type(trainer)._save(trainer, output_dir, state_dict)
 
@@ -84,6 +90,12 @@ def _save_model_files(trainer: Any, output_dir: Any = None, state_dict: dict[str
 def _read_round_name(directory: Path) -> str | None:
     path = directory / _ROUND_FILE_NAME
     return path.read_text() if path.is_file() else None
+
+
+def _list_checkpoints(output_directory: str) -> list[Path]:
+    """Return the oldest first. Some file systems have no reliable times."""
+    paths = [path for path in Path(output_directory).glob(f"{PREFIX_CHECKPOINT_DIR}-*") if path.is_dir()]
+    return sorted(paths, key=lambda path: (path.stat().st_mtime, len(path.name), path.name))
 
 
 def _is_complete(directory: Path) -> bool:
@@ -135,6 +147,7 @@ class TrainerFiles:
             directory.mkdir(parents=True, exist_ok=True)
             (directory / TRAINER_STATE_NAME).unlink(missing_ok=True)  # An earlier round may have saved here.
             (directory / _ROUND_FILE_NAME).write_text(current.training_name)
+            self._rotate_earlier_checkpoints(current.training_name)
         with ExitStack() as stack:
             stack.callback(_is_saving_checkpoint.reset, _is_saving_checkpoint.set(True))
             best_directory = self._get_directory(state.best_global_step)
@@ -143,10 +156,18 @@ class TrainerFiles:
                 stack.enter_context(_replace_attribute(state, "best_global_step", None))
             save_checkpoint(*args, **options)
 
+    def _rotate_earlier_checkpoints(self, round_name: str) -> None:
+        """Without reliable times, ``Trainer`` would delete the lowest steps, which are this round's."""
+        limit = self._trainer.args.save_total_limit or 0
+        paths = _list_checkpoints(self._trainer.args.output_dir)
+        if 0 < limit < len(paths):
+            earlier_paths = [path for path in paths if _read_round_name(path) not in (None, round_name)]
+            for path in earlier_paths[: len(paths) - limit]:
+                shutil.rmtree(path, ignore_errors=True)
+
     def find_checkpoint(self, requested: Any) -> str | None:
         """Return the requested checkpoint if it is this round's, and otherwise the round's latest, if any."""
-        markers = Path(self._trainer.args.output_dir).glob(f"{PREFIX_CHECKPOINT_DIR}-*/{_ROUND_FILE_NAME}")
-        candidates = [path.parent for path in sorted(markers, key=os.path.getmtime, reverse=True)]
+        candidates = _list_checkpoints(self._trainer.args.output_dir)[::-1]
         if requested is not True:
             candidates.insert(0, Path(requested))
         for directory in candidates:
