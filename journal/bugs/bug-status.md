@@ -1,27 +1,230 @@
 # The state of every bug since e9feae8
 
-K1 to K101 identify the known bugs of release e9feae8. The other bugs were found while those were being fixed, and many were
-never in a release. The [README](../../README.md#known-issues) tells how to avoid the open ones.
+[docs/known-issues.md](../../docs/known-issues.md) gives the trigger and the effect of each open bug and limit.
+`tests/known_issues/test_lists.py` checks that every test on this page exists.
 
-| State | Meaning | Known | New |
-| --- | --- | --- | --- |
-| Fixed | The reported fault is fixed. The journal file has the fix's cost and limits. | 77 | 228 |
-| Partly fixed | A case remains, which an `xfail` test shows unless the row says otherwise. | 18 | 27 |
-| Open | It has no fix. | 6 | 12 |
-| Fixed in the tests | A test, a checker or the fault injector was wrong, not the product. | | 7 |
-| Not a bug | No promise is broken. | | 2 |
+| State | Count |
+| --- | --- |
+| Open, with a strict `xfail` test | 49 |
+| Open, without a test | 8 |
+| Limits | 21 |
 
-New bugs are counted by journal file, without those that only a design note such as [scenario-test.md](../design/scenario-test.md) mentions.
-Several rows can share one remaining case. `pytest --collect-only` lists every test below.
+## Open bugs
 
-## Known bugs
+`pytest tests/known_issues --runxfail` prints the figures of most. Its tests expect only the exception of their last check, so a broken set-up fails them.
+
+### Data with a single copy
+
+| Bug | Test |
+| --- | --- |
+| Offloaded files have one copy | `tests/known_issues/test_lost_data.py::test_offloaded_version_survives_the_damage_of_one_file` |
+| History pages are outside the metadata | `tests/known_issues/test_lost_data.py::test_backup_of_the_metadata_restores_the_reports_of_old_versions` |
+| A very large catalog change is outside the metadata | `tests/node/test_spec_store.py::test_catalog_that_outgrows_the_metadata_limit_needs_no_object` |
+
+### Recovery without proof of the latest state
+
+| Bug | Test |
+| --- | --- |
+| Outdated disk images look current | `tests/recovery/test_diverged_sources.py::test_logs_from_outdated_disk_images_prove_nothing_without_an_archive` |
+| A restore does not wait for a slow voter | `tests/recovery/test_diverged_sources.py::test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored` |
+| Version numbers recur without logs | `tests/known_issues/test_outdated_state.py::test_version_numbers_increase_after_two_restores_of_one_backup_without_logs` |
+| A restore that loses every version stops members | `tests/torch/test_member_lifecycle.py::test_loop_outlasts_a_restore_that_loses_every_version` |
+| Evidence calls a cancelled upload lost | `tests/known_issues/test_lost_data.py::test_evidence_does_not_call_a_cancelled_upload_lost_after_a_restore` |
+| A rejection without digests excuses any receipt | `tests/known_issues/test_outdated_state.py::test_rejection_without_digests_excuses_no_other_receipt` |
+
+### The objective depends on the merge's own output
+
+| Bug | Test |
+| --- | --- |
+| The objective is circular | `tests/known_issues/test_objective.py::test_version_scores_no_worse_on_the_uploaded_weights_than_their_importance_weighted_mean` |
+| The extrapolation overshoots converged members | `tests/known_issues/test_objective.py::test_version_of_converged_members_has_about_their_loss` |
+| A `weight_norm` head is rounded after the guard | `tests/known_issues/test_objective.py::test_published_weight_norm_head_has_the_objective_of_its_manifest` |
+
+### Averaging and estimated class means
+
+| Bug | Test |
+| --- | --- |
+| Version 1 from independent starts is below most members | `tests/known_issues/test_independent_starts.py::test_first_version_from_independent_starts_beats_the_median_member` |
+| Degenerate features lower a version below its base | `tests/known_issues/test_small_federations.py::test_version_with_nearly_constant_features_keeps_the_accuracy_of_its_base` |
+| A member's unit order changes the predictions | `tests/known_issues/test_small_federations.py::test_unit_order_of_one_member_does_not_change_the_predictions` |
+| Late statistics lower a version below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_the_only_member_with_several_classes_is_late` |
+| A late update without its base undoes training | `tests/known_issues/test_lost_data.py::test_late_update_whose_base_is_unreadable_is_rejected_or_undoes_no_round` |
+| Only late inputs cost accuracy | No test. No quick case with a wide margin is known. |
+
+### Classes that a round does not train
+
+| Bug | Test |
+| --- | --- |
+| An averaged head loses an absent member's classes | `tests/known_issues/test_averaged_heads.py::test_exclusive_classes_under_a_batch_norm_of_the_logits_lose_at_most_five_points_in_an_absence` |
+
+### Privacy costs accuracy
+
+| Bug | Test |
+| --- | --- |
+| A withheld layer is below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_two_members_train_a_hidden_layer`<br>`tests/known_issues/test_objective.py::test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs` |
+| Blinding noise costs over 10 points | `tests/known_issues/test_small_federations.py::test_exact_repetitions_after_rollbacks_cost_at_most_ten_points` |
+
+### Changes that no other input hides
+
+| Bug | Test |
+| --- | --- |
+| Repeated columns are not blinded | `tests/known_issues/test_privacy.py::test_repeated_columns_do_not_reveal_those_of_an_absent_member` |
+| Buffers are not blinded | `tests/known_issues/test_privacy.py::test_repeated_merge_does_not_reveal_the_running_statistics_of_an_absent_member` |
+| Only the first merge after a restore is blinded | `tests/known_issues/test_privacy.py::test_second_merge_after_a_restore_that_lost_two_hides_an_absent_member` |
+| Changes that recur without a rollback are not blinded | `tests/known_issues/test_privacy.py::test_changes_that_recur_in_the_next_round_do_not_reveal_an_absent_member` |
+| Blinded repetitions exceed the bound | `tests/known_issues/test_privacy.py::test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bound` |
+| Weight decay counts as a change | `tests/known_issues/test_privacy.py::test_weight_decay_of_the_others_does_not_reveal_the_rows_that_one_member_trained` |
+| Rounding does not hide a sparse change | `tests/known_issues/test_privacy.py::test_sparse_change_of_a_class_of_one_member_is_hidden_as_by_a_third_input` |
+| The noise of rare classes can be averaged away | `tests/known_issues/test_privacy.py::test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory` |
+
+### Mistakes that resemble valid input
+
+| Bug | Test |
+| --- | --- |
+| A moderately diverged majority is merged | `tests/known_issues/test_screening.py::test_majority_that_diverged_moderately_is_rejected` |
+| Random weights without a gain are not rejected | `tests/known_issues/test_screening.py::test_random_weights_with_a_step_count_are_rejected` |
+| An honest member that learns most is discounted | `tests/known_issues/test_screening.py::test_only_member_that_learns_with_a_loss_function_keeps_its_weight` |
+| A JAX member that normalises in `apply` is rejected | `tests/jax/checks.py::test_normalization_inside_apply_reports_no_other_input_scale` |
+| An embedding model is taken for a classifier | `tests/known_issues/test_ambiguous_inputs.py::test_unnormalized_embedding_model_with_labels_below_its_width_is_refused` |
+| A title becomes a class | `tests/known_issues/test_ambiguous_inputs.py::test_title_without_a_known_word_is_refused` |
+| Personalisation overfits augmented copies | `tests/known_issues/test_ambiguous_inputs.py::test_strongly_augmented_copies_of_held_out_samples_are_not_fitted` |
+
+### Files that a member's script saves or loads
+
+| Bug | Test |
+| --- | --- |
+| `start_round` overwrites a loaded checkpoint | `tests/known_issues/test_lost_data.py::test_checkpoint_that_is_loaded_before_start_round_is_not_overwritten_silently` |
+| An average of Lightning checkpoints has the wrong class order | `tests/integrations/test_lightning_evidence.py::test_average_of_checkpoints_is_uploaded_under_the_right_names` |
+| A script's own `state_dict` has the catalog's rows | `tests/integrations/test_lightning_evidence.py::test_state_dictionary_that_the_script_saves_itself_follows_its_labels` |
+| An export is not replaced atomically | `tests/torch/test_deployed_model.py::test_interrupted_export_leaves_a_complete_export` |
+
+### Resources that no limit counts
+
+| Bug | Test |
+| --- | --- |
+| Admission omits the node's caches | `tests/known_issues/test_resources.py::test_tasks_and_caches_of_a_node_of_4_gb_fit_its_memory` |
+| Catalog changes multiply a merge's memory | `tests/known_issues/test_resources.py::test_catalog_changes_between_uploads_add_no_whole_catalogs_to_the_merge` |
+| Records of offloaded files stay in etcd | `tests/known_issues/test_resources.py::test_metadata_has_no_record_for_each_offloaded_input` |
+| A failed download leaves its `.change` file | `tests/known_issues/test_resources.py::test_download_that_fails_at_the_header_leaves_no_change_file` |
+| Blinded updates are not quantised | No test. Seen once, at full size. |
+
+### Slow links and overloaded machines
+
+| Bug | Test |
+| --- | --- |
+| nginx does not start with one unresolved node | `tests/known_issues/test_proxy_config.py::test_nginx_starts_while_the_name_of_one_node_does_not_resolve` |
+| Uploads over a lossy link are slow | No test. It is a time, which only a benchmark measures. |
+| A coordinator with a slow link is replaced late | No test. It is a time, which only a benchmark measures. |
+| An overloaded coordinator loses its lease | No test. It needs a full-size round. |
+| Slow voters stall a sealed round | No test. Each was seen once, and the second was not reproduced in 8 runs. |
+| Concurrent operator commands starve | No test. Seen once, at full size. |
+| A media error under a result file kills the node | No test. It needs a failing block device. |
+
+### The dashboard
+
+| Bug | Test |
+| --- | --- |
+| Removed versions are not marked | `tests/known_issues/test_dashboard.py::test_version_that_retention_removed_is_marked` |
+| A corrected upload looks rejected | `tests/known_issues/test_dashboard.py::test_rejected_member_whose_correction_was_merged_is_shown_as_merged` |
+| One decrease has two figures | `tests/known_issues/test_dashboard.py::test_withdrawal_has_one_figure_for_its_decrease` |
+| A removed operator gets no reason | `tests/known_issues/test_dashboard.py::test_operator_that_was_removed_is_told_why_the_session_ended` |
+| Long names overlap | `tests/known_issues/test_dashboard.py::test_long_member_names_stay_inside_their_cells` |
+
+## Limits
+
+| Limit | Why it has no `xfail` test |
+| --- | --- |
+| After the loss of all disks, the [archive](../../docs/operator/archive.md#restore-from-it) lacks the changes within its lag. | The archive is asynchronous. |
+| A [recovery](../../docs/operator/recovery.md#after-metadata-was-lost) that lacks two commit logs loses the changes that only they have, suspends all tokens, and can miscount the week's rounds. | A commit is in two logs. |
+| A cluster with two replicas loses uploads with two hosts, unless they share a [zone](../../docs/operator/zones.md). | No copy remains. |
+| Whole-machine copies of all [voters](../../docs/operator/voters.md#limits) serve their old store, and a copy of unused bundles creates a second cluster. | Nothing on a copy shows its age. |
+| With one of three [voters](../../docs/operator/voters.md#limits) down, a restart of another stops the service; after the demotion, a lost disk needs `force-quorum`. | Two voters cannot prove that they are current. |
+| A voter can serve a [flipped bit](../../docs/operator/voters.md#a-damaged-database) in etcd's own fields until the next comparison. | Those fields have no checksum. |
+| [Retention](../../docs/operator/retention.md), `prune` and `member erase` end the replay of the affected versions. | The operator deleted the data. |
+| A sealed round [waits](../../docs/reference/guarantees.md) for an input whose only replica may be on a node that is down, and a merge that keeps crashing is [retried](../../docs/internals/rounds.md#memory) only hourly. | Promise 1 forbids dropping the input. |
+| On SQLite, a node that is paused inside a commit blocks all writes. | Only its holder releases the lock. |
+| A suspended machine that resumes alone can set an [early deadline](../../docs/internals/rounds.md#time-and-the-weekly-limit). | It looks like a restart. |
+| After a rollback, an upload without [blinding](../../docs/operator/security.md#one-merge-per-update), as with `curl`, is refused, and no node can check that a client blinded. | Only the member knows its earlier change. |
+| Members can [infer](../../docs/operator/security.md#what-remains-visible) the look of a class, who probably stocks it, and sample counts to a factor of 4. | A weighted mean and a classifier reveal them. |
+| After an [erasure](../../docs/operator/deletion.md), copies stay on removed nodes' disks and in a disabled archive, and names and digests stay for ever. | No node controls those copies. |
+| A retired node's key still signs valid [evidence](../../docs/operator/evidence.md), and nodes accept every certificate of [your own CA](../../docs/operator/security.md#your-own-ca). | A statement has no trusted time, and the CA is the trust root. |
+| The [second-admin rule](../../docs/operator/operators.md) counts tokens, and covers only some commands. A backup or a commit log holds the archive's [secrets](../../docs/operator/security.md#secrets). | By design. |
+| A [mistake](../../docs/internals/influence.md#limits) of most members, a few swapped labels, a wrong `sharding` or another preprocessing can pass the outlier stage. | The updates hold no evidence of it. |
+| A few reports can [withdraw](../../docs/operator/version-status.md) an unchanged model, or approve one that harms a minority. | Any statistical test has an error rate. |
+| A 16-bit round that [resumes](../../docs/member/pytorch-training.md#checkpoints) from a checkpoint differs by rounding. | No checkpoint holds the rounding errors. |
+| With few images per class, the [confidence](../../docs/reference/accuracy.md#known-weaknesses) is poorly calibrated, and it accepts most new look-alike products. The federation stays below pooled training. | These are accuracy targets, which the benchmarks measure. |
+| A full-size round [misses](../../docs/reference/performance.md) its targets for time and memory. | These are speed targets, which the benchmarks measure. |
+| GPUs, ARM, the Dockerfile and the accuracy with over 32,768 classes are untested. Versions of algorithms 1 to 3 cannot score another model. | No fault is known in the former, and released algorithms are frozen. |
+
+## Fixed since 5d6e97d3
+
+Each file names its tests. A case that remains is among the open bugs.
+
+- [A refused `archive configure` left a wrong key, and upper-case keys were refused](archive-key-file.md)
+- [Ordinary faults of the archive's storage stopped it, or went unnoticed](archive-storage-faults.md)
+- [Files that only the archive has were misreported or unreadable](archived-files-misreported.md)
+- [Attachments could publish other systems' secrets](attachments-with-foreign-secrets.md)
+- [A blinded update was merged again without its noise](blinded-update-merged-twice.md)
+- [A repeated blinded upload needed a removed base](blinded-upload-needs-removed-base.md)
+- [An update could enter a repeated merge without the noise that it needed](blinding-skipped.md)
+- [Models that a script saved or loaded in a round had the wrong class order](callback-saved-models-had-wrong-rows.md)
+- [A callback uploaded other weights than the script had trained](callback-uploaded-other-weights.md)
+- [A callback uploaded an unfinished training, or lost a finished one](callback-uploaded-unfinished-training.md)
+- [A restart undid `set-zones --clear`](cleared-zones-return.md)
+- [A node of an earlier release started on data that it damages](earlier-release-damages-newer-data.md)
+- [A token's lifetime differed from what the operator typed](expiry-differs-from-the-command.md)
+- [Stores' libraries misread the export](export-misread-by-transformers.md)
+- [Features were accepted during an upgrade](feature-checks-read-cached-nodes.md)
+- [`MergeStrategy` ignored the reference inputs of a large backbone](flower-ignores-reference-inputs.md)
+- [A recovery took a higher epoch for a later state, and any log for proof](higher-epoch-taken-for-later-state.md)
+- [Higher retention limits removed versions](higher-retention-limits-remove-versions.md)
+- [A model's own loss trained ignored labels as the first class](ignored-labels-trained-as-row-0.md)
+- [An interrupted export mixed two versions](interrupted-export-mixes-versions.md)
+- [A JAX member continued a round whose base was refused](jax-continues-unmergeable-round.md)
+- [A layer that an Optax optimizer froze was moved and uploaded](jax-frozen-layer-moves.md)
+- [Files at and beyond the documented limits](large-files-and-specs.md)
+- [A restore or the archive lacked a large spec](large-spec-is-lost.md)
+- [`load_version` in the body of `iterate_rounds` discarded the training](load-version-in-the-round-loop.md)
+- [Three kinds of model failed in their first round](models-refused-after-the-training.md)
+- [The round momentum of untrained layers exposed a lone member's change](momentum-counts-as-a-change.md)
+- [After `replace-authority` and a rollback, independent updates got noise](new-authority-loses-sketches.md)
+- [One update under two members' credentials counted twice](one-update-of-two-members.md)
+- [Four commands of the operator left a wrong state](operator-commands-of-0-4-0.md)
+- [Ordinary S3 servers were refused](ordinary-s3-servers-refused.md)
+- [An outage delayed the save, and the loop ignored its timeout](outage-blocks-saving.md)
+- [An outdated cluster deleted later versions from the archive and the disks](outdated-cluster-deletes-from-the-archive.md)
+- [A second job's update entered the next round](overlapping-job-fills-next-round.md)
+- [The cluster overstated what it survives](overstated-fault-tolerance.md)
+- [A history page took the tombstones of a later erasure](page-moves-erasure-tombstones.md)
+- [A refitted model had the previous preprocessing](refitted-model-with-previous-preprocessing.md)
+- [Only the first 100 rejections of a merge took effect](rejections-above-100.md)
+- [`member remove` failed after about 1,020 removals](removal-reads-every-former-member.md)
+- [A removed version became the best one, or blocked a withdrawal](removed-version-is-selected.md)
+- [A repaired copy was deleted, leaked or counted as lost](repaired-copy-is-ignored.md)
+- [A restart sent a rejected training again](restart-undoes-rejection.md)
+- [A restore discarded intact models, and made lost ones unrepairable](restore-discards-models.md)
+- [After a restore, retention deleted the deployed version](restore-exposes-best-version-to-retention.md)
+- [Retention blocked a continued round](retention-blocks-continued-round.md)
+- [A proxy's error or a restore discarded a saved update](saved-update-discarded.md)
+- [Scores and error rates did not describe the deployed model](scores-of-another-model.md)
+- [Requests for a second admin were evicted, or matched other values](second-admin-requests.md)
+- [A version changed between its selection and its use](stale-version-selection.md)
+- [A throttled store loaded a withdrawn version](throttling-taken-for-outage.md)
+- [A new training configuration stopped members for good](training-config-change-traps-members.md)
+- [Rollbacks, cancellations and restores ended `iterate_rounds`](unattended-loop-ends.md)
+- [Stores got an unreviewed classifier as approved](unreviewed-refit-served-as-approved.md)
+- [Adapters that peft had widened were refused after the training](widened-adapters-lose-round.md)
+
+## Known bugs of e9feae8
+
+The tests from here on pass. "Partly fixed" means that a case remained, which is now an open bug or a limit above, or was fixed later.
 
 | Id | Bug | State | Tests | Journal | What remains, and what was tried |
 | --- | --- | --- | --- | --- | --- |
 | K1 | A frozen layer failed every merge | Fixed | `tests/end_to_end/test_mean_step.py::test_round_publishes_although_a_layer_has_no_mean_step` | [k1-frozen-layer-stalls-round](k1-frozen-layer-stalls-round.md) | |
 | K2 | One lost or overflowing input stalled a round | Fixed | `tests/node/test_coordinator_faults.py::test_input_without_an_intact_replica_is_rejected_if_the_others_make_a_quorum`<br>`tests/end_to_end/test_merge_overflow.py::test_input_that_alone_causes_an_overflow_is_rejected_if_the_others_make_a_quorum` | [k2-one-input-stalls-round](k2-one-input-stalls-round.md) | The round still waits while an unreachable disk may have a replica. |
 | K3 | Hundreds of uploaders on starved CPUs time out | Fixed | `tests/node/test_job_loading.py` covers the pacing; the burst is a benchmark | [lease-timeout](../design/lease-timeout.md) | 600 members and three nodes on four cores finished without a retry warning. |
-| K4 | A busy coordinator lost its lease, and the merge restarted | Partly fixed | `tests/node/test_executor_equivalence.py::test_successor_finishes_an_interrupted_merge_with_the_same_result` | [k4-takeover-restarts-merge](k4-takeover-restarts-merge.md) | A successor resumes the merge. A holder that does not renew for 4 s still loses the lease, by design; no xfail test. |
+| K4 | A busy coordinator lost its lease, and the merge restarted | Partly fixed | `tests/node/test_executor_equivalence.py::test_successor_finishes_an_interrupted_merge_with_the_same_result` | [k4-takeover-restarts-merge](k4-takeover-restarts-merge.md) | A successor resumes the merge. A holder that does not renew for 4 s still loses the lease, by design. |
 | K5 | The memory estimate was too low | Fixed | `tests/node/test_merge_memory.py::test_update_is_refused_if_factors_of_its_rank_would_exceed_the_memory`<br>`tests/test_system.py::test_memory_high_counts_as_a_limit`<br>`tests/node/test_merge_memory.py::test_creation_is_refused_if_the_nodes_of_one_machine_together_exceed_its_memory` | [k5-memory-estimate](k5-memory-estimate.md), [nodes-share-machine-memory](nodes-share-machine-memory.md) | |
 | K6 | A node paused in a SQLite commit blocks all writes | A limit | `tests/metadata/test_paused_writer.py::test_process_that_is_paused_in_a_commit_delays_only_writes` | None | Only its holder releases SQLite's write lock. A separate writer process could be paused just the same. etcd avoids the problem. |
 | K7 | Unbounded metadata; simultaneous defragmentation | Fixed | `tests/cluster/test_etcd_quota.py::test_voter_that_is_slow_to_answer_still_counts_as_defragmenting`<br>`tests/metadata/test_growth.py::test_only_the_current_spec_is_stored_whole` | [k7-metadata-growth](k7-metadata-growth.md) | Manifests, receipts, tombstones, reports and the audit log stay. |
@@ -50,7 +253,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K30 | No test pinned algorithm 2 | Fixed | `tests/merge/released/test_algorithm_2_digests.py::test_named_case_matches_the_committed_summary` | [k30-algorithm-2-digests](k30-algorithm-2-digests.md) | |
 | K31 | A voter can forget its vote | Fixed | `tests/cluster/test_lost_votes.py::test_voter_that_forgot_its_vote_cannot_vote_in_the_current_term` | [k31-forgotten-vote](k31-forgotten-vote.md) | [lost-votes](../design/lost-votes.md) |
 | K32 | Differences of versions revealed a member | Partly fixed | `tests/end_to_end/test_differencing.py::test_no_combination_of_downloads_reveals_more_than_a_merge_of_three`<br>`tests/merge/test_rare_changes.py::test_rows_that_fewer_than_three_inputs_changed_keep_the_base`<br>`tests/flower/test_strategy.py::test_round_with_fewer_than_three_accepted_updates_keeps_the_model`<br>The server's fit was [deleted](../design/privacy-without-server-noise.md).  | [k32-differences-reveal-members](k32-differences-reveal-members.md), [new-change-hides-repeated-tensor](new-change-hides-repeated-tensor.md) | A repeated part of a row can be revealed. |
-| K33 | A recovery undid revocations and erasures | Partly fixed | `tests/recovery`<br>`tests/recovery`<br>`tests/recovery`<br>`tests/recovery` (one case xfail) | [k33-restore-undoes-revocations](k33-restore-undoes-revocations.md), [recovery-misses-an-added-node](recovery-misses-an-added-node.md) | Nodes record these decisions outside the store. A recovery misses those that only an unknown node has, and round numbers recur. |
+| K33 | A recovery undid revocations and erasures | Partly fixed | `tests/recovery` | [k33-restore-undoes-revocations](k33-restore-undoes-revocations.md), [recovery-misses-an-added-node](recovery-misses-an-added-node.md) | Nodes record these decisions outside the store. A recovery misses those that only an unknown node has, and round numbers recur. |
 | K34 | A retired node's certificate stayed valid | Partly fixed | `tests/cluster/test_operations.py::test_voters_are_replaced_without_losing_data`<br>`tests/cluster/test_certificate_revocation.py::test_unregistered_certificates_are_revoked_from_the_cluster_directory`<br>`tests/cluster/test_certificate_revocation.py::test_certificate_that_an_earlier_release_replaced_makes_the_revocation_incomplete`<br>`tests/cluster/test_certificate_revocation.py::test_voters_with_an_empty_store_refuse_a_retired_certificate`<br>`tests/end_to_end/test_evidence.py::test_statement_that_a_retired_node_signed_stays_valid` | [k34-retired-node-certificate](k34-retired-node-certificate.md), [k34-unknown-certificate-serials](k34-unknown-certificate-serials.md) | Revocation by serial misses unrecorded serials, an empty store and offline evidence. |
 | K35 | A `complete` deletion left weights on disk | Fixed | `tests/end_to_end/test_deletion.py::test_deletion_after_a_restore_includes_the_objects_whose_records_were_lost` | [k35-incomplete-deletion](k35-incomplete-deletion.md) | An unmounted volume is a [separate bug](erasure-completes-without-the-data-volume.md). |
 | K36 | A name reused under 0.1.0 inherited data | Fixed | `tests/cluster/test_conversion.py::test_holders_of_a_name_that_release_0_1_0_reused_are_separated` | [k36-reused-name-after-upgrade](k36-reused-name-after-upgrade.md) | |
@@ -60,7 +263,7 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K40 | A withdrawal used up an exchange | Fixed | `tests/api/test_version_status.py::test_rounds_without_an_upload_do_not_count_toward_the_weekly_limit` | [k40-withdrawal-spends-exchange](k40-withdrawal-spends-exchange.md) | |
 | K41 | Any rejection excused a dropped receipt | Partly fixed | `tests/end_to_end/test_evidence.py::test_only_a_rejection_of_the_same_upload_excuses_a_receipt` | [k41-any-rejection-excuses-receipt](k41-any-rejection-excuses-receipt.md) | Rejections that an earlier release recorded still name no upload. |
 | K42 | Each forward pass visited all class names | Fixed | `tests/torch/test_model_isolation.py::test_isolation_visits_no_class_name` | [k42-class-names-slow-passes](k42-class-names-slow-passes.md) | |
-| K43 | A restart with one of three voters down stops service | Partly fixed | `tests/cluster/test_admission_histories.py::test_two_intact_voters_start_without_the_third_only_after_its_demotion` | [k43-restart-while-voter-is-down](k43-restart-while-voter-is-down.md) | It remains until the dead voter is [demoted](../design/voter-replacement.md); no `xfail` test. |
+| K43 | A restart with one of three voters down stops service | Partly fixed | `tests/cluster/test_admission_histories.py::test_two_intact_voters_start_without_the_third_only_after_its_demotion` | [k43-restart-while-voter-is-down](k43-restart-while-voter-is-down.md) | It remains until the dead voter is [demoted](../design/voter-replacement.md). |
 | K44 | Voters diverged after `force-quorum` | Fixed | `tests/cluster/test_safe_return.py::test_voters_agree_after_a_forced_quorum_whose_log_lacked_the_last_commit_index` | [k44-forced-quorum-diverges](k44-forced-quorum-diverges.md) | |
 | K45 | Any exit of etcd deleted its log | Fixed | `tests/cluster/test_voter_changes.py::test_voter_with_a_busy_port_keeps_its_log_and_its_membership` | [k45-etcd-exit-deletes-log](k45-etcd-exit-deletes-log.md) | |
 | K46 | A stale voter list let old logs form a quorum | Fixed | `tests/cluster/test_voter_changes.py::test_logs_from_before_a_growth_wait_for_the_added_voter`<br>`tests/cluster/test_voter_changes.py::test_old_disks_with_stored_lists_of_two_wait_for_the_third_voter` | [k46-stale-voter-list](k46-stale-voter-list.md) | The limit of K47 applies. |
@@ -118,25 +321,26 @@ Several rows can share one remaining case. `pytest --collect-only` lists every t
 | K98 | Webhook events were lost or reordered | Fixed | `tests/monitoring/test_webhooks.py::test_each_refusal_is_posted_to_the_unchanged_url`<br>`tests/monitoring/test_webhooks.py::test_restore_keeps_pending_events_and_their_order` | [k98-webhook-events](k98-webhook-events.md) | |
 | K99 | Limits and status codes differed from the docs | Fixed | `tests/api/test_transfer_limits.py::test_slow_download_completes_and_a_stalled_one_is_closed`<br>`tests/api/test_transfer_limits.py::test_chunk_without_content_length_must_have_its_exact_size`<br>`tests/api/test_transfer_limits.py::test_descriptor_of_the_most_tensors_with_the_longest_names_is_accepted` | [k99-limits-and-status-codes](k99-limits-and-status-codes.md) | |
 | K100 | Two intermittent tests | Fixed | `tests/monitoring/test_dashboard_content.py::test_selection_survives_a_new_federation_and_an_unknown_name_is_reported`<br>`tests/torch/test_personalization.py::test_final_fine_tuning_that_adds_held_out_errors_is_discarded` | [k100-dashboard-selection-test](k100-dashboard-selection-test.md), [k100-personalization-adds-errors](k100-personalization-adds-errors.md) | |
-| K101 | Two weakened tests, old fault results, contradictory documents | Partly fixed | `tests/merge/released/test_discriminant.py::test_a_very_wide_classifier_is_solved_in_the_span_of_its_class_means`<br>`tests/history/test_faults.py::test_no_fault_breaks_a_promise` | [k101-tolerance-and-documents](k101-tolerance-and-documents.md) | The tolerance is tighter, a held burst passes its deadline again (d897148), and the fault results are newer. Deletion, restores and privacy still limit the promises, as the README lists; K101 has no xfail test of its own. |
+| K101 | Two weakened tests, old fault results, contradictory documents | Partly fixed | `tests/merge/released/test_discriminant.py::test_a_very_wide_classifier_is_solved_in_the_span_of_its_class_means`<br>`tests/history/test_faults.py::test_no_fault_breaks_a_promise` | [k101-tolerance-and-documents](k101-tolerance-and-documents.md) | The tolerance is tighter, a held burst passes its deadline again (d897148), and the fault results are newer. Deletion, restores and privacy still limit the promises, as the README lists. |
 
-## New bugs
+## Bugs found between e9feae8 and 5d6e97d3
 
 Each row links its journal file, which has any further tests and the attempts.
 
-### Open
+### Fixed after 0314fa8
+
+The commit log replaced the records behind the two bugs of restores.
 
 | Bug | Test |
 | --- | --- |
 | [A member with one class, or only new classes, learns nothing](disjoint-classes-not-learned.md) | `tests/torch/test_disjoint_classes.py::test_classes_of_a_member_with_only_new_classes_are_learned`<br>`tests/torch/test_disjoint_classes.py::test_member_with_one_class_has_a_gradient` |
-| [Some versions are over 10 points below the plain mean of their inputs](below-the-plain-mean.md) | `tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` |
 | [A resumed 16-bit round gives another update](bfloat16-resumption.md) | `tests/torch/test_drift_correction.py::test_restart_changes_the_correction_of_bfloat16_parameters_only_by_rounding` (intended) |
 | [A voter with an empty data directory accepts a retired certificate at first](empty-revocation-list-at-start.md) | `tests/cluster/test_certificate_revocation.py::test_voter_with_an_empty_data_directory_refuses_a_retired_certificate` |
 | [An etcd member whose node record an earlier release replaced is never removed](etcd-member-without-a-record.md) | `tests/cluster/test_voter_redundancy.py::test_member_whose_record_an_earlier_release_replaced_is_removed` |
 | [Algorithm 3 costs the Flower example accuracy at a high learning rate](flower-example-accuracy.md) | `tests/flower/test_example_accuracy.py::test_high_learning_rate_is_as_accurate_as_with_algorithm_2` |
 | [etcd writes lines that are not JSON to a voter's log](etcd-plain-text-log-lines.md) | `tests/cluster/test_logs.py::test_voter_logs_only_json_lines` |
-| [The record of an abandoned restore revoked valid tokens](abandoned-restore-revokes-tokens.md) | `tests/recovery` (xfail) |
-| [A restore repeats the prune of the version that becomes the latest](restore-prunes-the-latest-version.md) | `tests/recovery` (xfail) |
+| [The record of an abandoned restore revoked valid tokens](abandoned-restore-revokes-tokens.md) | `tests/recovery` |
+| [A restore repeats the prune of the version that becomes the latest](restore-prunes-the-latest-version.md) | `tests/recovery` |
 | [Uploads wait for minutes on a node whose large peer packets are dropped](uploads-with-dropped-large-packets.md) | `tests/storage/test_peer_links.py` |
 | [With diagonal importance, restoring retired classes lowers the accuracy of the other classes](restored-classes-lower-accuracy.md) | `tests/torch/test_restored_classes.py::test_restoring_retired_classes_keeps_the_accuracy_of_other_classes` |
 
@@ -144,33 +348,34 @@ Each row links its journal file, which has any further tests and the attempts.
 
 | Bug | Test |
 | --- | --- |
+| [Some versions are over 10 points below the plain mean of their inputs](below-the-plain-mean.md) | `tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` |
 | [Personalisation fitted augmented copies of its held-out samples](augmented-held-out-samples.md) | `tests/torch/test_personalization.py::test_augmented_copies_of_held_out_samples_are_not_fitted` |
-| [An erasure was `complete` while `data/` or a bind mount was unmounted](erasure-completes-without-the-data-volume.md) | `tests/storage/test_chunk_store.py::test_data_volume_that_is_unmounted_after_the_start_confirms_no_deletion`<br>`tests/end_to_end/test_unmounted_volumes.py::test_complete_deletion_leaves_no_replica_on_a_volume_without_a_marker` (xfail) |
-| [A round of only a few new classes misplaced the others](few-new-classes-misplace-old.md) | `tests/merge/classifier/test_unstocked_classes.py::test_round_of_only_four_new_classes_keeps_the_others`<br>`tests/properties/test_honest_federations.py::test_a_round_of_only_new_classes_costs_the_others_at_most_ten_points` (xfail) |
-| [Each Flower run gave rare classes new noise](flower-noise-seed.md) | `tests/flower/test_strategy.py::test_noise_of_rare_classes_repeats_in_a_new_run` No xfail test for a new node id. |
-| [A late input's statistics damaged the classifier](late-statistics-misapplied.md) | `tests/merge/classifier/test_accuracy.py::test_late_input_with_few_shared_classes_keeps_what_the_base_knows_of_its_others`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
+| [An erasure was `complete` while `data/` or a bind mount was unmounted](erasure-completes-without-the-data-volume.md) | `tests/storage/test_chunk_store.py::test_data_volume_that_is_unmounted_after_the_start_confirms_no_deletion`<br>`tests/end_to_end/test_unmounted_volumes.py::test_complete_deletion_leaves_no_replica_on_a_volume_without_a_marker` |
+| [A round of only a few new classes misplaced the others](few-new-classes-misplace-old.md) | `tests/merge/classifier/test_unstocked_classes.py::test_round_of_only_four_new_classes_keeps_the_others`<br>`tests/properties/test_honest_federations.py::test_a_round_of_only_new_classes_costs_the_others_at_most_ten_points` |
+| [Each Flower run gave rare classes new noise](flower-noise-seed.md) | `tests/flower/test_strategy.py::test_noise_of_rare_classes_repeats_in_a_new_run` |
+| [A late input's statistics damaged the classifier](late-statistics-misapplied.md) | `tests/merge/classifier/test_accuracy.py::test_late_input_with_few_shared_classes_keeps_what_the_base_knows_of_its_others`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` |
 | [A name that was reused during an upgrade kept its old certificate valid](name-reused-during-an-upgrade.md) | None: CHANGELOG.md now requires the upgrade of all nodes first. |
-| [A new change in one tensor hid a repeated change in another](new-change-hides-repeated-tensor.md) | `tests/end_to_end/test_differencing.py::test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one`<br>`tests/client/test_blinding.py::test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others` (xfail)<br>The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
+| [A new change in one tensor hid a repeated change in another](new-change-hides-repeated-tensor.md) | `tests/end_to_end/test_differencing.py::test_new_changes_of_the_other_layers_do_not_hide_a_repeated_one`<br>`tests/client/test_blinding.py::test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others`<br>The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
 | [The noise of a repeated merge cost over 20 points](noise-after-restore.md) | `tests/properties/test_honest_federations.py::test_blinding_noise_of_a_repeated_merge_costs_a_trained_base_at_most_ten_points`<br>`tests/merge/averaging/test_objective_minimum.py::test_row_that_one_member_changed_keeps_the_base_and_affects_nothing` |
 | [Nodes that were down at a seal added noise to the model](outage-at-the-seal-adds-noise.md) | The server's fit was [deleted](../design/privacy-without-server-noise.md).  |
 | [A balancing sampler disabled the noise of rare classes](oversampled-class-without-noise.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` |
 | [A `DataLoader` with its own `__iter__` hid a balancing sampler](oversampling-in-loader-subclass.md) | `tests/torch/test_member_streams.py::test_augmented_copies_from_a_balancing_sampler_count_as_one_image` |
-| [A recovery does not ask a node that it has never heard of](recovery-misses-an-added-node.md) | `tests/recovery` (one case xfail) |
+| [A recovery does not ask a node that it has never heard of](recovery-misses-an-added-node.md) | `tests/recovery` |
 | [Rescaled activations disabled the step of a repeated merge](rescaled-activations-disable-step.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_of_an_accurate_base_keeps_its_step_if_the_activations_shrink`<br>`tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` |
 | [A restore formed no quorum after a voter was replaced under its name](restore-after-a-voter-reused-its-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name`<br>`tests/cluster/test_restore_with_lost_voters.py::test_running_voters_with_different_lists_serve_after_one_command` |
 | [A restore with `--assume-lost` formed no quorum](restore-with-assume-lost-has-no-quorum.md) | `tests/cluster/test_restore_with_lost_voters.py::test_node_that_is_no_voter_accepts_assume_lost`<br>`tests/cluster/test_restore_with_lost_voters.py::test_restart_after_the_restore_needs_no_assume_lost` |
 | [A token rotation selected another state directory](rotation-changes-state-directory.md) | `tests/client/test_state.py::test_rotation_in_a_federation_of_an_earlier_release_keeps_the_id_key`<br>`tests/client/test_state.py::test_rotation_keeps_the_fields_that_select_an_earlier_sdks_state` |
 | [The step of a repeated merge kept outdated BatchNorm statistics](step-keeps-outdated-statistics.md) | `tests/properties/test_honest_federations.py::test_a_repeated_merge_replaces_outdated_running_statistics` |
-| [A restore that knew no earlier undo made current records look outdated](undo-unknown-to-a-restore.md) | `tests/recovery`<br>`tests/recovery` (xfail) |
+| [A restore that knew no earlier undo made current records look outdated](undo-unknown-to-a-restore.md) | `tests/recovery` |
 | [One reordered member changed how all members were matched](unit-order-far-from-base.md) | `tests/merge/test_alignment.py::test_one_reordered_input_far_from_the_base_changes_no_match`<br>`tests/properties/test_honest_federations.py::test_unit_order_has_no_effect_after_strong_weight_decay_unless_it_beats_the_matching` |
-| [Classes that nobody stocks took the samples of others](unstocked-classes-predicted.md) | `tests/merge/classifier/test_unstocked_classes.py::test_unstocked_classes_take_no_samples_from_the_stocked_ones`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` (xfail) |
+| [Classes that nobody stocks took the samples of others](unstocked-classes-predicted.md) | `tests/merge/classifier/test_unstocked_classes.py::test_unstocked_classes_take_no_samples_from_the_stocked_ones`<br>`tests/properties/test_honest_federations.py::test_members_with_a_single_class_match_the_plain_mean` |
 | [A single late input was rebased in its own unit order](single-late-input-not-aligned.md) | `tests/merge/test_unit_order.py::test_single_late_input_gives_the_same_model_in_any_unit_order`<br>`tests/merge/test_unit_order.py::test_late_input_is_rebased_onto_a_version_of_one_permuted_input` |
 | [Members erased an absent member's classes in a classifier without a discriminant](averaged-classifier-rows.md) | `tests/torch/test_cosine_head.py`<br>`tests/torch/test_averaged_classifiers.py` |
 | [Three members with diagonal importance lose untrained classes](diagonal-untrained-classes.md) | `tests/torch/test_untrained_classes.py::test_untrained_classes_keep_most_of_their_accuracy_with_three_members` |
 | [Without a mean step, the round momentum erased untrained classes](momentum-erases-untrained-classes.md) | `tests/torch/test_recipe.py::test_without_a_mean_step_only_a_diagonal_merge_is_extrapolated`<br>`tests/flower/test_strategy.py::test_members_without_a_mean_step_extrapolate_only_a_diagonal_merge` |
 | [The shrinkage lowered version 1 of models without a linear classifier](shrinkage-without-discriminant.md) | `tests/torch/test_averaged_classifiers.py` |
 | [A lone node confirmed a clock that was behind](slow-clock-reaches-the-lease.md) | `tests/node/test_coordinator_faults.py::test_clock_that_reaches_the_lease_time_after_the_start_stays_unconfirmed`<br>`tests/node/test_coordinator_faults.py::test_clock_that_stood_still_during_an_outage_sets_no_past_deadline` |
-| [A publication just before a loss of the metadata was not counted](unrecorded-publication-before-a-restore.md) | `tests/recovery` (xfail) |
+| [A publication just before a loss of the metadata was not counted](unrecorded-publication-before-a-restore.md) | `tests/recovery` |
 | [Training diverged when members detached the logits of absent classes](detached-logits-diverge.md) | `tests/torch/test_skewed_convergence.py` |
 
 ### Fixed
