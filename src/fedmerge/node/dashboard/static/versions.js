@@ -119,7 +119,8 @@ function describeAlignment(row) {
 
 function describeRefit({ refitted_version: number, status, review }) {
   if (number === null) return "–";
-  return `v${number}${status === "withdrawn" || review?.is_refit_rejected ? ", not deployed" : ""}`;
+  const isApproved = review?.verdict && review.is_refit_compared !== false && !review.is_refit_rejected;
+  return `v${number}${status !== "withdrawn" && isApproved ? "" : ", not deployed"}`;
 }
 
 function describeReview({ reference_version: reference, change, absolute_change: difference, report_count: count }) {
