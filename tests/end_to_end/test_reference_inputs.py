@@ -16,12 +16,13 @@ from fedmerge.formats.digest import compute_file_digest
 from fedmerge.formats.reference import get_features_key
 from fedmerge.protocol.operator_messages import ChangeFederation
 from tests.end_to_end.test_absent_members import corrupt_replicas, list_replicas
-from tests.merge.reference.support import CENTERS, WIDTH, score_model, train_member, train_round
+from tests.merge.reference.support import TEST_INPUTS, WIDTH, score_model, train_member, train_round
+from tests.merge.reference.test_prediction_check import create_round, merge_round
 from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
-CATALOG_SAMPLES = (128 + 40 * CENTERS).numpy().astype(np.float16)
+CATALOG_SAMPLES = TEST_INPUTS[:60].numpy().astype(np.float16)
 
 
 def write_inputs(path, samples):
@@ -59,6 +60,15 @@ def test_versions_use_and_replay_the_reference_inputs_of_their_seal(create_feder
     run_json_command("replay", "--from-export", export.path)
     write_inputs(export.reference_path, CATALOG_SAMPLES + 1)
     assert_command_fails("digest_mismatch", "reference-inputs", "replay", "--from-export", export.path)
+
+
+def test_cluster_shortens_the_step_like_a_local_merge(create_federation, tmp_path):
+    trained = create_round(nn.Tanh, 8.0, base_version=0)
+    save_file(trained.base, path := tmp_path / "initial.safetensors")
+    version = create_federation(4, spec=trained.spec, initial_model=path).run_round(trained.updates)
+    expected = merge_round(trained)
+    assert version.model_digest == expected.digest
+    assert expected.step < 0.1
 
 
 @pytest.mark.parametrize(
@@ -171,7 +181,7 @@ def test_members_of_a_large_backbone_upload_their_features(create_federation, tm
     images = torch.randn(4, 3, 1, 1)[labels] + 0.5 * torch.randn(80, 3, 1, 1) + torch.randn(80, 3, 22, 22)
     spec, path = (
         fedmerge.torch.derive_spec(model, images[:2]),
-        write_inputs(tmp_path / "inputs", images[:8].numpy()),
+        write_inputs(tmp_path / "inputs", images.numpy()),
     )
     fedmerge.torch.save_model(model, base_path := tmp_path / "initial.safetensors")
     federation = create_federation(3, spec=spec, initial_model=base_path, reference_inputs=path)

@@ -6,6 +6,7 @@ import torch
 from torch import nn
 
 from fedmerge import Update, merge_updates
+from fedmerge.client.blinding import blind_update
 from fedmerge.merge.api import OldBase
 from fedmerge.merge.permutation import permute_tensor
 from fedmerge.torch import create_update, derive_spec, load_model
@@ -13,6 +14,7 @@ from fedmerge.torch.model.state import copy_model_arrays
 from tests.merge.alignment_support import create_permutations
 from tests.merge.released.cases import NETWORK_SPEC, perturb_model
 from tests.merge.test_outliers import train_member, train_peers
+from tests.support.recovery import compute_explained_shares
 
 BASE = perturb_model(NETWORK_SPEC, None, 1, np.random.default_rng(0))
 STATISTIC_NAMES = [tensor.name for tensor in NETWORK_SPEC.tensors if tensor.role.startswith("running_")]
@@ -86,6 +88,15 @@ def test_discounted_inputs_do_not_hide_the_only_other_change():
     result = merge_members([first, *others, *discounted])
     assert all(0 < result.input_reports[update.digest].weight_factor < 1 / 4 for update in discounted)
     np.testing.assert_array_equal(result.tensors["range"], BASE["range"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Members blind only their parameters.")
+def test_repeated_merge_does_not_reveal_the_buffer_of_an_absent_member():
+    updates, variances = train_members(5), {tensor.name: 1.5 for tensor in NETWORK_SPEC.tensors}
+    blinded = [blind_update(NETWORK_SPEC, update, BASE, variances, 1) for update in updates[1:]]
+    results = map(merge_members, (updates, blinded))
+    *known, change = (item.tensors["range"] - BASE["range"] for item in (*results, updates[0]))
+    assert compute_explained_shares(known, [change]) < 0.99
 
 
 @pytest.mark.parametrize("has_backbone", [False, True])

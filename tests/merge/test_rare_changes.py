@@ -52,6 +52,14 @@ def test_rows_that_three_inputs_changed_and_unchanged_tensors_are_exact():
         np.testing.assert_array_equal(result.tensors[name], BASE[name])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Weight decay counts as a change of a row.")
+def test_weight_decay_of_the_others_does_not_reveal_the_only_change_of_a_row():
+    changes = np.array([create_change(member) for member in range(6)])
+    changes[1:, 60:] = -0.001 * BASE[WEIGHT][60:]
+    published = list_downloads(merge_changes(changes))[0]
+    assert compute_explained_shares([published[60:], BASE[WEIGHT][60:]], [changes[0, 60:]]) < 0.95
+
+
 def test_row_of_the_mean_step_needs_four_changes():
     """The model is a second equation, with which one of three contributors could solve for the other two."""
     changes = np.array([create_change(member) for member in range(6)])

@@ -30,6 +30,7 @@ from fedmerge.merge.classifier.component import POOLED_PART, REFIT_PREFIX, list_
 from fedmerge.merge.classifier.coverage import build_coverage_tasks
 from fedmerge.merge.classifier.late_statistics import build_late_tasks
 from fedmerge.merge.classifier.layer import list_discriminant_reads, supports_discriminant
+from fedmerge.merge.classifier.prediction import ERRORS_PREFIX
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TaskGraph, TensorReference
 from fedmerge.merge.guard import ComponentGuard, apply_guard, collect_objectives
 from fedmerge.merge.importance import has_kronecker_factors
@@ -40,6 +41,8 @@ from fedmerge.merge.outliers.tasks import build_outlier_tasks, read_input_report
 from fedmerge.merge.preparation import InputPreparer
 from fedmerge.merge.quantized_outputs import has_model_change, select_model_change
 from fedmerge.merge.reads import join_reads
+from fedmerge.merge.reference.errors import PredictionCheck, list_checked_inputs
+from fedmerge.merge.reference.step_search import StepSearch
 from fedmerge.merge.reference.tasks import REGRESSIONS_PREFIX, Measurement, list_measured_inputs
 from fedmerge.merge.rules import MergeRules
 from fedmerge.merge.sharding.tasks import ShardBuilder, get_shard_key, is_sharded
@@ -66,7 +69,12 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         measurement = Measurement(plan, outliers.key, rules.reference_parameters)
     late_tasks = build_late_tasks(plan, outliers, measurement, rules)
     tasks += [*(measurement.tasks if measurement else ()), *late_tasks]
-    outlier_key, objective_keys, output_tasks = (outliers, *late_tasks)[-1].key, [], []
+    outliers, check = (outliers, *late_tasks)[-1], None
+    if measurement and measurement.decision_key and list_checked_inputs(plan, rules):
+        check = PredictionCheck(plan, rules, alignment, measurement, outliers.key)
+        tasks += [*check.tasks, *StepSearch(check, outliers).tasks]
+        outliers = tasks[-1]
+    outlier_key, objective_keys, output_tasks = outliers.key, [], []
     output_keys: dict[str, str] = {}
     part_keys: dict[str, tuple[str, ...]] = {}
     side_keys: defaultdict[str, list[str]] = defaultdict(list)
@@ -81,7 +89,7 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         if not is_omitted or plan.scored_indices:
             reference_tasks = []
             if supports_discriminant(plan, component) and measurement:
-                reference_tasks = _build_reference_tasks(measurement, candidate_keys)
+                reference_tasks = _build_reference_tasks(measurement, check, outlier_key, candidate_keys)
             other_names = list(candidate_keys if reference_tasks else ())
             preparer = InputPreparer(plan, rules, alignment, outlier_key, component, other_names)
             tasks += [*reference_tasks, *_build_scoring_tasks(preparer, rules, reference_tasks)]
@@ -120,18 +128,25 @@ def _list_model_reads(indices: Sequence[int], component: Component) -> tuple[Ten
 
 
 def _build_reference_tasks(
-    measurement: Measurement, candidate_keys: Mapping[str, Sequence[str]]
+    measurement: Measurement,
+    check: PredictionCheck | None,
+    outlier_key: str,
+    candidate_keys: Mapping[str, Sequence[str]],
 ) -> list[Task]:
     """``candidate_keys`` has the unaligned and any aligned candidate of each merged hidden tensor."""
     unaligned = {name: keys[:1] for name, keys in candidate_keys.items()}
-    tasks = measurement.build_candidate_tasks("unaligned", unaligned)
-    if unaligned != (aligned := {name: keys[::-1] for name, keys in candidate_keys.items()}):
-        tasks += measurement.build_candidate_tasks("aligned", aligned, MOVED_KEY)
+    aligned = {name: keys[::-1] for name, keys in candidate_keys.items()}
+    candidates = [("unaligned", unaligned, None), ("aligned", aligned, MOVED_KEY)]
+    tasks = []
+    for order, keys, condition_key in candidates[: 1 + (aligned != unaligned)]:
+        tasks += measurement.build_candidate_tasks(order, keys, condition_key)
+        tasks += check.build_candidate_tasks(order, keys, outlier_key, condition_key) if check else []
     return tasks
 
 
 def _list_regression_keys(reference_tasks: Sequence[Task], order: str) -> list[str]:
-    return [task.key for task in reference_tasks if task.key.startswith(REGRESSIONS_PREFIX + order)]
+    prefixes = (REGRESSIONS_PREFIX + order, ERRORS_PREFIX + order)
+    return [task.key for task in reference_tasks if task.key.startswith(prefixes)]
 
 
 def _build_scoring_tasks(

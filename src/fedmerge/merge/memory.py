@@ -123,6 +123,13 @@ def estimate_guarded_merge(
     return MemoryEstimate(result_bytes, *max(tasks), sharded_names)
 
 
+def estimate_separation_bytes(spec: ModelSpec, input_count: int) -> int:
+    """Return the memory of the task that scores a trial of the step."""
+    size = spec.feature_count
+    input_bytes = _BYTES_PER_INPUT_CLASS * spec.class_count + _OFFSET_BYTES_PER_INPUT_FEATURE * size
+    return _CLASSIFIER_BYTES_PER_FEATURE_PAIR * size * size + input_count * input_bytes
+
+
 def estimate_backbone_bytes(spec: ModelSpec) -> int:
     """Return the memory of the weights in a forward pass, which has the whole backbone."""
     names = spec.backbone.tensor_names if spec.backbone else ()

@@ -37,7 +37,7 @@ def score_model(arrays):
     return SimpleNamespace(accuracy=accuracy, overconfidence=confidences.mean().item() - accuracy)
 
 
-def train_member(index, base, base_version=0):
+def train_member(index, base, base_version=0, **options):
     torch.manual_seed(1 + index)
     model, labels = create_network(), (3 * index + torch.randint(7, (1024,))) % CLASS_COUNT
     if base:
@@ -47,7 +47,9 @@ def train_member(index, base, base_version=0):
         optimizer.zero_grad()
         nn.functional.cross_entropy(model(inputs[rows]), labels[rows]).backward()
         optimizer.step()
-    return fedmerge.torch.create_update(model, [(inputs, labels)], base_version=base_version, base_model=base)
+    return fedmerge.torch.create_update(
+        model, [(inputs, labels)], base_version=base_version, base_model=base, **options
+    )
 
 
 @cache

@@ -2,11 +2,16 @@
 
 import numpy as np
 import pytest
+import torch
 
 from fedmerge import Update, merge_updates
 from fedmerge.client.blinding import blind_update
+from fedmerge.formats import reference
 from fedmerge.formats.update_schema import UNBLINDED_PREFIX
-from tests.merge.reference.support import WIDTH, score_model, train_member, train_round
+from fedmerge.merge.classifier import layer
+from fedmerge.merge.classifier.measurement import measure_move
+from fedmerge.merge.reference import tasks as reference_tasks
+from tests.merge.reference.support import TEST_INPUTS, WIDTH, score_model, train_member, train_round
 from tests.properties.checks import MAX_CHANGED_PREDICTION_FRACTION, measure_permutation
 from tests.properties.federation import Federation
 from tests.properties.plan import draw_plan
@@ -90,12 +95,47 @@ def test_measurement_changes_only_the_classifier(has_base):
     assert changed_names == {*trained.spec.class_tensor_names}
 
 
-@pytest.mark.parametrize("value", [0.0, -3000.0, 3e38], ids=["constant", "distant", "overflowing"])
-def test_reference_that_does_not_predict_the_members_means_is_ignored(value):
-    trained = train_round(has_base=True)
-    samples = np.float32(value) * np.linspace(0.99, 1, 4 * WIDTH, dtype=np.float32).reshape(4, WIDTH)
+def test_reference_that_does_not_predict_the_members_means_is_ignored():
+    trained, samples = train_round(has_base=True), 100 * TEST_INPUTS[:300].numpy() - 20_000
     result = merge_round(trained, reference_inputs={"inputs": samples})
     assert result.model_digest == merge_round(trained, has_backbone=False).model_digest
+
+
+UNIFORM_FILES = {
+    "constant": torch.zeros(4, WIDTH),
+    "distant": -3000 * torch.linspace(0.99, 1, 4 * WIDTH).reshape(4, WIDTH),
+    "overflowing": 3e38 * torch.linspace(0.99, 1, 4 * WIDTH).reshape(4, WIDTH),
+    "one sample": TEST_INPUTS[:1],
+    "copies": TEST_INPUTS[:8].repeat(40, 1),
+    "near copies": TEST_INPUTS[0] + TEST_INPUTS[:300] / 20,
+}
+
+
+@pytest.mark.parametrize("has_base", [False, True])
+@pytest.mark.parametrize("name", UNIFORM_FILES)
+def test_default_inputs_replace_a_file_with_few_distinct_samples(name, has_base):
+    trained = train_round(has_base)
+    result = merge_round(trained, reference_inputs={"inputs": UNIFORM_FILES[name].numpy()})
+    assert result.model_digest == merge_round(trained).model_digest
+
+
+@pytest.mark.parametrize("has_base", [False, True])
+def test_file_with_distinct_samples_is_used(has_base):
+    trained = train_round(has_base)
+    result = merge_round(trained, reference_inputs={"inputs": TEST_INPUTS[:100].numpy()})
+    assert result.model_digest not in [merge_round(trained, flag).model_digest for flag in (False, True)]
+
+
+@pytest.mark.parametrize(("sample_count", "is_used"), [(8, False), (100, True)])
+def test_members_features_on_a_small_file_are_not_regressed(sample_count, is_used, monkeypatch):
+    monkeypatch.setattr(reference, "_MAX_SMALL_BACKBONE_COST", 0)
+    monkeypatch.setattr(reference_tasks, "pool_scores", lambda scores: 1.0)
+    fitted_counts, trained = [], train_round(has_base=True)
+    monkeypatch.setattr(layer, "measure_move", lambda *a: fitted_counts.append(len(a[1])) or measure_move(*a))
+    options = {"reference_inputs": {"inputs": TEST_INPUTS[:sample_count].numpy()}}
+    updates = [train_member(index, trained.base, spec=trained.spec, **options) for index in range(3)]
+    merge_updates(trained.spec, updates, base_model=trained.base, thread_count=1, **options)
+    assert bool(fitted_counts) == is_used
 
 
 def test_unblinded_tensors_change_only_the_classifier():

@@ -15,7 +15,8 @@ from tests.support.cpu_targets import run_on_other_target
 
 def compute_model_digest(directory, thread_count=1):
     spec, paths = ModelSpec.load(Path(directory, "spec.json")), Path(directory).glob("*.safetensors")
-    return merge_updates(spec, paths, thread_count=thread_count).model_digest
+    base = next(Path(directory).glob("base"), None)
+    return merge_updates(spec, paths, base_model=base, thread_count=thread_count).model_digest
 
 
 def test_thread_count_and_cpu_target_do_not_change_the_model(tmp_path):
@@ -35,6 +36,20 @@ def test_thread_count_and_cpu_target_do_not_change_the_model(tmp_path):
         create_update(model, [(images, labels)]).save(tmp_path / f"{index}.safetensors")
     (spec := derive_spec(model, images[:2])).save(tmp_path / "spec.json")
     assert {"exp", "log", "erf", "windows", "sum", "max"} <= {item[0] for item in spec.backbone.operations}
+    assert run_on_other_target(compute_model_digest, [str(tmp_path)]) == [compute_model_digest(tmp_path, 3)]
+
+
+def test_thread_count_and_cpu_target_do_not_change_a_checked_prediction(tmp_path):
+    from safetensors.numpy import save_file
+    from torch import nn
+
+    from tests.merge.reference.test_prediction_check import create_round
+
+    trained = create_round(nn.Tanh, 8.0)
+    trained.spec.save(tmp_path / "spec.json")
+    save_file(trained.base, tmp_path / "base")
+    for index, update in enumerate(trained.updates):
+        update.save(tmp_path / f"{index}.safetensors")
     assert run_on_other_target(compute_model_digest, [str(tmp_path)]) == [compute_model_digest(tmp_path, 3)]
 
 

@@ -33,7 +33,7 @@ def list_rebased_inputs(plan: MergePlan) -> dict[int, int]:
     return {index: base for index, base in base_indices if base is not None and base != BASE_INDEX}
 
 
-def _is_trained(tensor: TensorSpec) -> bool:
+def is_trained(tensor: TensorSpec) -> bool:
     return tensor.has_importance or tensor.role in ("running_mean", "running_var")
 
 
@@ -43,7 +43,7 @@ def list_rebasing_reads(plan: MergePlan, names: Iterable[str]) -> list[TensorRef
     return [
         TensorReference(index, WEIGHT_PREFIX + name)
         for name in names
-        if has_late_input and _is_trained(plan.spec.tensors_by_name[name])
+        if has_late_input and is_trained(plan.spec.tensors_by_name[name])
         for index in (BASE_INDEX, *old_indices)
     ]
 
@@ -83,7 +83,7 @@ class RebasedContext(ContextView):
         if input_index < 0 or not key.startswith(WEIGHT_PREFIX):
             return array
         tensor = self.plan.spec.tensors_by_name[key.removeprefix(WEIGHT_PREFIX)]
-        if not _is_trained(tensor) or (origin := self._get_origin(input_index, tensor.name)) is None:
+        if not is_trained(tensor) or (origin := self._get_origin(input_index, tensor.name)) is None:
             return array
         old_index, step = origin
         inverses = self._inverse_permutations[input_index]

@@ -50,6 +50,7 @@ from fedmerge.merge.classifier.prediction import (
     measure_unexplained_variance,
     move_classes,
     predict_move,
+    read_prediction_errors,
 )
 from fedmerge.merge.classifier.row_operations import map_class_blocks, transform_rows
 from fedmerge.merge.classifier.subset import ClassSubset, SharedValues, sample_evenly
@@ -225,7 +226,9 @@ def pool_statistics(
     if measured := read_measured_inputs(inputs, members):
         move = measure_move(inputs, measured, means, shared, parameters)
     else:
-        move = predict_move(inputs, weight, members, means, shared, parameters)
+        move = predict_move(
+            inputs, weight, members, means, read_prediction_errors(inputs), shared, parameters
+        )
     variance = shared.get_float(lambda: measure_unexplained_variance(inputs, members, means.whitening))
     return PooledStatistics(means, move, variance)
 

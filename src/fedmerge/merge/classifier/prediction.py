@@ -22,9 +22,13 @@ from fedmerge.merge.classifier.subset import SharedValues
 from fedmerge.merge.classifier.whitened_means import WhitenedMeans
 from fedmerge.merge.kernels.cholesky import divide_by_damped
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
-from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
 from fedmerge.merge.permutation import compute_column_index
 from fedmerge.merge.shares import MAX_SIZE_WEIGHT, normalize_weights
+
+ERRORS_PREFIX = "reference/errors/"
+"""It starts the key of the task that checks a candidate's features; see ``reference/errors.py``."""
+_ERROR_WEIGHT = 2.0
 
 
 class FeatureMove(NamedTuple):
@@ -42,11 +46,17 @@ class FeatureMove(NamedTuple):
     estimate_errors: Callable[[GaussianClasses], Array | float] = lambda base: 0.0
 
 
+def read_prediction_errors(inputs: AlignedInputs) -> Array | None:
+    """Return the candidate's features (N, D) on reference inputs less the inputs' mean ones, if measured."""
+    return next((part["errors"] for part in inputs.read_parts(ERRORS_PREFIX) if part), None)
+
+
 def predict_move(
     inputs: AlignedInputs,
     weight: TensorSpec,
     members: Sequence[InputStatistics],
     base: WhitenedMeans,
+    errors: Array | None,
     shared: SharedValues,
     parameters: ClassifierParameters,
 ) -> FeatureMove:
@@ -56,6 +66,10 @@ def predict_move(
     part of what the maps leave unexplained at the members that stock it, and that part widens the covariance.
     ``members`` must have the age 0, because the map of a late input is defined on the features of an older
     base.
+
+    The features of the mean weights are not the mean of the members' features. The float32 ``errors`` (N, D)
+    are that difference on reference inputs. Their mean moves the centre, and their second moment widens the
+    covariance, so that the discriminant does not rely on their directions.
     """
     residuals = [_read_residuals(inputs, weight, member, parameters) for member in members]
     shifts = average_means(residuals, base.groups[0].means.shape)
@@ -69,6 +83,9 @@ def predict_move(
         deviations = _compute_center_deviations(inputs, weight, members, base.center)
         multiply_by_transpose(deviations, add_to=covariance)
         center = multiply_matrices(base.center[None], matrix)[0] + offset
+        if errors is not None:
+            center += (sum_rows(errors) / len(errors)).astype(np.float32)
+            covariance += multiply_by_transpose(errors) * np.float32(_ERROR_WEIGHT / len(errors))
         return root, center, *whiten_covariance(covariance, parameters)
 
     root, center, *roots = shared.get_arrays(fit_move)
@@ -106,14 +123,20 @@ def move_classes(base: GaussianClasses, move: FeatureMove, neighborhoods: Neighb
     return base._replace(whitening=move.whitening, center=move.center, means=means, errors=errors)
 
 
+def read_unexplained_variance(inputs: AlignedInputs, members: Sequence[InputStatistics]) -> float:
+    """Return the variance that the median feature map of ``members`` leaves unexplained."""
+    key = FEATURE_MAP_KEYS.residual_diagonal
+    indices = [item.input_index for item in members if key in inputs.plan.inputs[item.input_index].keys]
+    sums = [sum_floats(inputs.context.read_tensor(index, key)) for index in indices]
+    return float(np.median(sums or [0.0]))
+
+
 def measure_unexplained_variance(
     inputs: AlignedInputs, members: Sequence[InputStatistics], whitening: Whitening
 ) -> float:
-    """Return the whitened variance that the median feature map of ``members`` leaves unexplained."""
-    key, root = FEATURE_MAP_KEYS.residual_diagonal, whitening.root
-    indices = [item.input_index for item in members if key in inputs.plan.inputs[item.input_index].keys]
-    sums = [sum_floats(inputs.context.read_tensor(index, key)) for index in indices]
-    return float(np.median(sums or [0.0])) * len(root) / dot_all(root, root)
+    """Return the result of ``read_unexplained_variance`` in whitened coordinates."""
+    root = whitening.root
+    return read_unexplained_variance(inputs, members) * len(root) / dot_all(root, root)
 
 
 def estimate_absence_error(variance: float, base: GaussianClasses, parameters: ClassifierParameters) -> float:

@@ -15,3 +15,19 @@ class ReferenceParameters:
     min_explained_variance: float = 0.05
     max_noise_variance: float = 0.25
     """With more blinding noise, the feature maps do not predict the merged features."""
+    min_distinct_sample_count: int = 16
+    """An operator's file with fewer is not used for a regression; 0 for no test."""
+
+    reliable_explained_variance: float = 0.5
+    """With a lower score, the step is checked, although the regression may be used."""
+    checked_sample_count: int = 256
+    """The number of reference inputs that check a prediction; 0 for no check."""
+    safe_separation: float = 0.8
+    """A full step that retains this part of the base's separation is always taken."""
+    safe_error: float = 0.25
+    """So is one with this mean squared error of the prediction, relative to the variance within classes."""
+    error_per_squared_odds: float = 16.0
+    """Any other may have this multiple of the base's squared odds of a misclassification."""
+    max_full_step_error: float = 8.0
+    max_short_step_error: float = 0.02
+    max_halving_count: int = 8

@@ -4,17 +4,18 @@ import math
 from collections.abc import Mapping, Sequence
 from functools import cached_property, partial
 from itertools import pairwise
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from fedmerge.formats.backbone import Shape
 from fedmerge.formats.dtypes import Array
-from fedmerge.formats.reference import INPUTS_KEY, count_batches, has_large_backbone
+from fedmerge.formats.reference import INPUTS_KEY, MAX_SAMPLE_COUNT, count_batches, has_large_backbone
 from fedmerge.formats.reference_samples import create_file_batch, create_synthetic_batch
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import UNBLINDED_PREFIX, WEIGHT_PREFIX
 from fedmerge.merge.graph import (
+    BASE_INDEX,
     REFERENCE_INDEX,
     Arrays,
     MergePlan,
@@ -41,8 +42,17 @@ _MAX_PART_COUNT = 128
 _LIVE_VALUE_COUNT = 8
 
 Item = TypeVar("Item")
-TensorSources = Mapping[str, int | Sequence[str]]
-"""A model: for each tensor's name, an input index, or task keys whose first nonempty result has it."""
+
+
+class ScaledChange(NamedTuple):
+    """The base's tensor plus ``factor`` times the change in the result of ``task_key``."""
+
+    task_key: str
+    factor: float
+
+
+TensorSources = Mapping[str, int | ScaledChange | Sequence[str]]
+"""A model: by tensor name, an input index, a change, or task keys whose first nonempty result has it."""
 
 
 def split_evenly(items: Sequence[Item], max_part_count: int) -> list[Sequence[Item]]:
@@ -54,15 +64,26 @@ def split_evenly(items: Sequence[Item], max_part_count: int) -> list[Sequence[It
 class ForwardPasses:
     """Builds the tasks of a plan whose spec has a backbone, and reads their features by a model's name."""
 
-    def __init__(self, plan: MergePlan, outlier_key: str) -> None:
+    def __init__(
+        self,
+        plan: MergePlan,
+        outlier_key: str,
+        max_sample_count: int = MAX_SAMPLE_COUNT,
+        file_key: str | None = None,
+    ) -> None:
+        """If the result of the task ``file_key`` is empty, the default inputs replace the operator's file."""
         assert plan.spec.backbone is not None
         self._plan, self._backbone, self._outlier_key = plan, plan.spec.backbone, outlier_key
-        self._batches = range(count_batches(plan.spec, plan.has_base))
+        self._batches = range(
+            min(count_batches(plan.spec, plan.has_base), -(-max_sample_count // self._backbone.batch_size))
+        )
         self.sample_count = len(self._batches) * self._backbone.batch_size
         self._pass_seconds = _SECONDS_PER_COST * plan.spec.backbone_cost * self.sample_count
         self.task_keys: dict[str, list[str]] = {}
         # Members that compute their own features do not know the pooled distribution.
-        is_fixed = plan.reference_inputs or (plan.has_base and has_large_backbone(plan.spec))
+        are_uploaded = plan.has_base and has_large_backbone(plan.spec)
+        self._file_key = None if are_uploaded else file_key
+        is_fixed = are_uploaded or (plan.reference_inputs and not file_key)
         self._distribution_reads = [] if is_fixed else list_scale_reads(plan)
         self._layers: list[LayerSpec] = []
         if (first_layer := self._backbone.first_layer) and not is_fixed:
@@ -90,15 +111,22 @@ class ForwardPasses:
         )
         value_bytes = 4 * _LIVE_VALUE_COUNT * max(map(math.prod, self._shapes))
         memory_bytes = estimate_backbone_bytes(self._plan.spec) + value_bytes
-        shared_keys = filter(None, [condition_key, _DISTRIBUTION_KEY if self._distribution_reads else None])
+        shared_keys = filter(
+            None, [condition_key, self._file_key, _DISTRIBUTION_KEY if self._distribution_reads else None]
+        )
         shared_reads = [TensorReference(REFERENCE_INDEX, INPUTS_KEY)] if self._plan.reference_inputs else []
         dependencies, tasks = tuple(shared_keys), []
         for names in groups:
             sources = [item for name in names for item in models[name].items()]
-            reads = [self._locate_tensor(i, name) for name, i in sources if isinstance(i, int)]
-            result_keys = dict.fromkeys(
-                key for _, keys in sources if not isinstance(keys, int) for key in keys
-            )
+            reads, result_keys = [], dict[str, None]()
+            for name, source in sources:
+                if isinstance(source, int):
+                    reads.append(self._locate_tensor(source, name))
+                elif isinstance(source, ScaledChange):
+                    reads.append(self._locate_tensor(BASE_INDEX, name))
+                    result_keys[source.task_key] = None
+                else:
+                    result_keys |= dict.fromkeys(source)
             for batches in split_evenly(self._batches, part_count):
                 task = Task(
                     f"reference/features/{names[0]}/{batches[0]}",
@@ -142,8 +170,17 @@ class ForwardPasses:
         if condition_key and not context.get_result(condition_key):
             return {}
         distribution = context.get_result(_DISTRIBUTION_KEY) if self._distribution_reads else {}
-        source = 0 if "input_scale" in distribution else self._source
-        inputs = [self._create_batch(context, distribution, index) for index in batches]
+        if (file := self._plan.reference_inputs) and (
+            not self._file_key or context.get_result(self._file_key)
+        ):
+            read_samples, source = partial(context.read_tensor, REFERENCE_INDEX, INPUTS_KEY), 0
+            inputs = [
+                create_file_batch(read_samples, file.sample_count, self._backbone.batch_size, i)
+                for i in batches
+            ]
+        else:
+            source = 0 if "input_scale" in distribution else self._source
+            inputs = [self._create_default_batch(distribution, index) for index in batches]
         features = {}
         for name, sources in models.items():
             interpreter = Interpreter(self._backbone, partial(self._read_tensor, context, sources), source)
@@ -154,10 +191,7 @@ class ForwardPasses:
             )
         return features
 
-    def _create_batch(self, context: TaskContext, distribution: Arrays, index: int) -> Array:
-        if file := self._plan.reference_inputs:
-            read_samples = partial(context.read_tensor, REFERENCE_INDEX, INPUTS_KEY)
-            return create_file_batch(read_samples, file.sample_count, self._backbone.batch_size, index)
+    def _create_default_batch(self, distribution: Arrays, index: int) -> Array:
         if "input_scale" in distribution:
             batch = create_synthetic_batch(self._shapes[0], index)
             return np.asarray(distribution["input_mean"] + distribution["input_scale"] * batch)
@@ -173,4 +207,8 @@ class ForwardPasses:
     def _read_tensor(self, context: TaskContext, sources: TensorSources, name: str) -> Array:
         if isinstance(source := sources[name], int):
             return context.read_tensor(*self._locate_tensor(source, name))
+        if isinstance(source, ScaledChange):
+            change = context.get_result(source.task_key)[WEIGHT_PREFIX + name].astype(np.float32)
+            base = context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name).astype(np.float32, copy=False)
+            return np.asarray(base + np.float32(source.factor) * change)
         return next(filter(None, map(context.get_result, source)))[WEIGHT_PREFIX + name]

@@ -25,6 +25,7 @@ COVARIANCE_KEYS = (CLASS_STATISTIC_KEYS.covariance_basis, CLASS_STATISTIC_KEYS.c
 """``covers_class_statistics`` also reads these."""
 _MAX_VARIANCE_RATIO = 4.0
 _MIN_VARIANCE_RATIO = 1 / 16
+_MAX_SQUARED_DISTANCE = 64.0
 
 
 class Regression(NamedTuple):
@@ -79,11 +80,24 @@ def covers_class_statistics(read_tensor: Callable[..., Array], features: Array) 
     """Return whether an input's samples lie among the base's ``features`` (N, D), at a similar scale."""
     center = sum_rows(features) / len(features)
     variance = dot_all(features - center, features - center) / len(features)
-    basis, diagonal = (read_tensor(key).astype(np.float32) for key in COVARIANCE_KEYS)
-    own_variance = dot_all(basis, basis) + sum_floats(diagonal)
+    own_variance = read_variance(read_tensor)
     offsets = read_tensor(CLASS_STATISTIC_KEYS.means, slice(0, _MAX_TESTED_CLASS_COUNT)) - center
     squared_distance = own_variance + dot_all(offsets, offsets) / (len(offsets) or 1)
     return _MIN_VARIANCE_RATIO * variance < own_variance and squared_distance < _MAX_VARIANCE_RATIO * variance
+
+
+def is_near_class_statistics(read_tensor: Callable[..., Array], features: Array) -> bool:
+    """Return whether the base's ``features`` (N, D) lie within 8 deviations of the centre of an input's."""
+    means = read_tensor(CLASS_STATISTIC_KEYS.means, slice(0, _MAX_TESTED_CLASS_COUNT)).astype(np.float32)
+    center = sum_rows(means) / (len(means) or 1)
+    variance = read_variance(read_tensor) + dot_all(means - center, means - center) / (len(means) or 1)
+    return dot_all(features - center, features - center) / len(features) < _MAX_SQUARED_DISTANCE * variance
+
+
+def read_variance(read_tensor: Callable[..., Array]) -> float:
+    """Return the trace of an input's covariance within classes."""
+    basis, diagonal = (read_tensor(key).astype(np.float32) for key in COVARIANCE_KEYS)
+    return dot_all(basis, basis) + sum_floats(diagonal)
 
 
 class ProbeScore(NamedTuple):

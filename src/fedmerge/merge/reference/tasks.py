@@ -3,7 +3,7 @@
     features of the base and the probes  ->  decision  ->  features of the other inputs  --+->  regressions
                      a candidate's backbone  -----------+->  features of the candidate  ----+
 
-If the decision's result is empty, so are all later ones, and nothing waits for the candidate's backbone.
+If the decision's result is empty, so are all later ones, and ``errors.py`` checks the prediction instead.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -16,6 +16,7 @@ from fedmerge.formats.reference import MAX_FEATURE_COUNT, get_features_key, has_
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS, NOISE_VARIANCE_KEY
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
 from fedmerge.merge.omission import is_omitted_by_all
+from fedmerge.merge.reference.diversity import build_diversity_tasks
 from fedmerge.merge.reference.parameters import ReferenceParameters
 from fedmerge.merge.reference.passes import ForwardPasses, TensorSources, split_evenly
 from fedmerge.merge.reference.regression import (
@@ -53,7 +54,7 @@ def list_measured_inputs(plan: MergePlan) -> list[int]:
         for index, item in enumerate(plan.inputs)
         if CLASS_STATISTIC_KEYS.means in item.keys and (plan.has_base or not item.age)
     ]
-    uploaded_key = _get_uploaded_key(plan)
+    uploaded_key = get_uploaded_key(plan)
     indices = [
         index
         for index in described
@@ -64,7 +65,7 @@ def list_measured_inputs(plan: MergePlan) -> list[int]:
     return indices if 4 * measured_count >= 3 * count else []
 
 
-def _get_uploaded_key(plan: MergePlan) -> str | None:
+def get_uploaded_key(plan: MergePlan) -> str | None:
     """Return the key of the features in the updates, or None if tasks compute them."""
     digest = plan.reference_inputs.digest if plan.reference_inputs else None
     return get_features_key(digest) if plan.has_base and has_large_backbone(plan.spec) else None
@@ -82,21 +83,26 @@ def decode_regressions(results: Iterable[Arrays]) -> dict[str, Regression]:
 class Measurement:
     """``plan`` must have measured inputs. ``tasks`` are those that all candidates share.
 
-    ``decision_key`` is None if no input has a base, so that nothing can test the reference.
+    ``decision_key`` is None if no input has a base, so that nothing can test the reference. ``file_key``
+    names the test of the operator's file, if there is one.
     """
 
     def __init__(self, plan: MergePlan, outlier_key: str, parameters: ReferenceParameters) -> None:
         assert plan.spec.backbone is not None
         self._plan, self._parameters = plan, parameters
-        self._tensor_names, self._uploaded_key = plan.spec.backbone.tensor_names, _get_uploaded_key(plan)
-        self._indices, self._passes = list_measured_inputs(plan), ForwardPasses(plan, outlier_key)
-        self.tasks, self.decision_key = self._passes.build_shared_tasks(), None
+        self._tensor_names, self._uploaded_key = plan.spec.backbone.tensor_names, get_uploaded_key(plan)
+        self._indices = list_measured_inputs(plan)
+        self.tasks = build_diversity_tasks(plan, outlier_key, self._indices, self._uploaded_key, parameters)
+        self.file_key, self.decision_key = self.tasks[-1].key if self.tasks else None, None
+        self._passes = ForwardPasses(plan, outlier_key, file_key=self.file_key)
+        self.tasks += self._passes.build_shared_tasks()
         current = [index for index in self._indices if not plan.inputs[index].age]
         self._base_source = current[0] if self._uploaded_key and current else None
         testable = [index for index in self._indices if plan.get_base_index(index) is not None]
         if probes := [part[0] for part in split_evenly(testable, parameters.probe_count)]:
             self._add_passes([] if self._uploaded_key else self._list_models(probes))
             reads, keys = self._list_feature_sources(probes)
+            keys += (self.file_key,) if self.file_key else ()
             self.tasks.append(Task(_DECISION_KEY, partial(self._test_reference, probes), reads, keys))
             self.decision_key = _DECISION_KEY
         models = [BASE_INDEX] if plan.has_base and self._base_source is None else []
@@ -115,7 +121,7 @@ class Measurement:
         """
         tasks, conditions = [], tuple(filter(None, [condition_key, self.decision_key]))
         if len(conditions) > 1:
-            function = partial(_combine_conditions, conditions)
+            function = partial(combine_conditions, conditions)
             tasks.append(
                 Task(f"{_DECISION_KEY}/{name}", function, (), conditions, condition_key=condition_key)
             )
@@ -219,6 +225,8 @@ class Measurement:
 
     def _test_reference(self, probes: Sequence[int], context: TaskContext) -> Arrays:
         """Return an empty result unless the reference predicts the class means of the median probe."""
+        if self._uploaded_key and self.file_key and not context.get_result(self.file_key):
+            return {}  # Members have no features on the default inputs, which otherwise replace the file.
         median = pool_scores([self._score_probe(context, index) for index in probes])
         return (
             {"explained_variance": np.array(median)}
@@ -261,5 +269,5 @@ class Measurement:
         return substitute_feature_map(partial(context.read_tensor, index), regression)
 
 
-def _combine_conditions(keys: Sequence[str], context: TaskContext) -> Arrays:
+def combine_conditions(keys: Sequence[str], context: TaskContext) -> Arrays:
     return context.get_result(keys[0]) and context.get_result(keys[1])

@@ -7,6 +7,7 @@ from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.outliers.parameters import OutlierParameters
+from fedmerge.merge.reference.parameters import ReferenceParameters
 from fedmerge.merge.released.algorithm_4.classifier import merge_classifier
 from fedmerge.merge.released.algorithm_4.coverage import measure_coverage
 from fedmerge.merge.released.algorithm_4.estimation import estimate_classes
@@ -20,6 +21,7 @@ _CLASSIFIER_PARAMETERS = ClassifierParameters(
     measure_coverage=measure_coverage,
     searches_rivals=False,
 )
+_REFERENCE_PARAMETERS = ReferenceParameters(min_distinct_sample_count=0, checked_sample_count=0)
 
 
 @dataclass(frozen=True)
@@ -29,6 +31,7 @@ class Algorithm4Rules(MergeRules):
     classifier_parameters: ClassifierParameters = _CLASSIFIER_PARAMETERS
     parameters: AveragingParameters = _AVERAGING_PARAMETERS
     outlier_parameters: OutlierParameters = _OUTLIER_PARAMETERS
+    reference_parameters: ReferenceParameters = _REFERENCE_PARAMETERS
 
     def withhold_buffers(self, inputs: AlignedInputs, names: Sequence[str]) -> AlignedInputs:
         return inputs

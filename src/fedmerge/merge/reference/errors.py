@@ -1,0 +1,186 @@
+"""Checks the predicted features on a sample of the reference inputs, if the decision rejects the regression.
+
+    decision  ->  rejection  ->  features of the base and the inputs  ->  moves  --+->  errors
+                                       a candidate's backbone  ->  its features  --+
+
+The prediction assumes that the merged features are the mean of the inputs' features. The *errors* are their
+differences from that mean, which a reference shows even if it is unlike the members' data.
+"""
+
+import statistics
+from collections.abc import Mapping, Sequence
+from functools import partial
+
+import numpy as np
+
+from fedmerge.formats.dtypes import Array
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS
+from fedmerge.merge.alignment import Alignment
+from fedmerge.merge.averaging.factors import take_columns
+from fedmerge.merge.classifier.prediction import ERRORS_PREFIX
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
+from fedmerge.merge.outliers.evidence import MAX_MAGNITUDE
+from fedmerge.merge.permutation import (
+    Permutations,
+    compute_column_index,
+    find_common_permutations,
+    get_tensor_groups,
+)
+from fedmerge.merge.preparation import read_accepted_inputs
+from fedmerge.merge.reference.passes import ForwardPasses, TensorSources, split_evenly
+from fedmerge.merge.reference.regression import COVARIANCE_KEYS, is_near_class_statistics, read_variance
+from fedmerge.merge.reference.tasks import (
+    Measurement,
+    combine_conditions,
+    get_uploaded_key,
+    list_measured_inputs,
+)
+from fedmerge.merge.rules import MergeRules
+from fedmerge.merge.shares import normalize_weights
+
+MOVES_KEY = "reference/moves"
+"""Its result has the ``base`` features (N, D), the inputs' mean move from them in each unit order, and the
+``variance`` of the members' data within classes, in the base's features."""
+_REJECTION_KEY = "reference/rejection"
+
+
+def list_checked_inputs(plan: MergePlan, rules: MergeRules) -> list[int]:
+    """Return the measured inputs that were trained from the round's base."""
+    if not (plan.has_base and rules.reference_parameters.checked_sample_count):
+        return []
+    return [index for index in list_measured_inputs(plan) if not plan.inputs[index].age]
+
+
+class PredictionCheck:
+    """``plan`` must have checked inputs. ``tasks`` are those that all candidates share."""
+
+    def __init__(
+        self,
+        plan: MergePlan,
+        rules: MergeRules,
+        alignment: Alignment,
+        measurement: Measurement,
+        outlier_key: str,
+    ) -> None:
+        assert plan.spec.backbone is not None
+        self.plan, self.rules, self.alignment = plan, rules, alignment
+        self.tensor_names, self._uploaded_key = plan.spec.backbone.tensor_names, get_uploaded_key(plan)
+        self.passes = ForwardPasses(
+            plan, outlier_key, rules.reference_parameters.checked_sample_count, measurement.file_key
+        )
+        self.indices, self._outlier_key = list_checked_inputs(plan, rules), outlier_key
+        self._weight = plan.spec.tensors_by_name[plan.spec.class_tensor_names[0]]
+        self._groups = get_tensor_groups([self._weight])
+        self.alignment_keys = alignment.get_dependencies(self._groups)
+        models = {
+            f"checked/{index}": dict.fromkeys(self.tensor_names, index)
+            for index in ([] if self._uploaded_key else [BASE_INDEX, *self.indices])
+        }
+        passes = self.passes.build_tasks(models, _REJECTION_KEY)
+        keys = filter(None, (self._uploaded_key, CLASS_STATISTIC_KEYS.means, *COVARIANCE_KEYS))
+        decision_key = str(measurement.decision_key)
+        self.tasks = [
+            Task(_REJECTION_KEY, partial(self._assess_decision, decision_key), dependencies=(decision_key,)),
+            *passes,
+            Task(
+                MOVES_KEY,
+                self._average_moves,
+                tuple(TensorReference(index, key) for key in keys for index in self.indices),
+                (_REJECTION_KEY, outlier_key, *self.alignment_keys, *(task.key for task in passes)),
+                condition_key=_REJECTION_KEY,
+            ),
+        ]
+
+    def build_candidate_tasks(
+        self,
+        order: str,
+        tensor_keys: Mapping[str, Sequence[str]],
+        step_key: str,
+        condition_key: str | None = None,
+    ) -> list[Task]:
+        """Like ``Measurement.build_candidate_tasks``. The result of ``step_key`` has the final ``step``."""
+        tasks, name = [], f"checked/{order}"
+        if condition_key:
+            conditions = (condition_key, MOVES_KEY)
+            function = partial(combine_conditions, conditions)
+            tasks.append(Task(f"{MOVES_KEY}/{order}", function, (), conditions, condition_key=condition_key))
+        condition_key = tasks[0].key if tasks else MOVES_KEY
+        model: TensorSources = {item: tensor_keys.get(item, BASE_INDEX) for item in self.tensor_names}
+        tasks += self.passes.build_tasks({name: model}, condition_key)
+
+        def measure_candidate(context: TaskContext) -> Arrays:
+            if not context.get_result(condition_key):
+                return {}
+            errors = self.compute_errors(context, name, order, float(context.get_result(step_key)["step"]))
+            return {} if errors is None else {"errors": errors}
+
+        dependencies = tuple(
+            dict.fromkeys([condition_key, MOVES_KEY, step_key, *self.passes.task_keys[name]])
+        )
+        task = Task(ERRORS_PREFIX + order, measure_candidate, (), dependencies, condition_key=condition_key)
+        return [*tasks, task]
+
+    def compute_errors(self, context: TaskContext, name: str, order: str, step: float) -> Array | None:
+        """Return the float32 errors (N, D) of the model ``name``, or None if it overflows."""
+        moves, features = context.get_result(MOVES_KEY), self.passes.read_features(context, name)
+        with np.errstate(over="ignore", invalid="ignore"):
+            errors: Array = features - moves["base"] - np.float32(step) * moves[order]
+        return errors if _is_in_range(errors) else None
+
+    def read_permutations(self, context: TaskContext, indices: Sequence[int]) -> list[Permutations]:
+        """Return the permutations that align the features, in a task that depends on ``alignment_keys``."""
+        return [self.alignment.read_permutations(context, index, self._groups) for index in indices]
+
+    def _assess_decision(self, decision_key: str, context: TaskContext) -> Arrays:
+        """Return an empty result if the regression is reliable, and otherwise whether it ``is_measured``."""
+        decision, minimum = (
+            context.get_result(decision_key),
+            self.rules.reference_parameters.reliable_explained_variance,
+        )
+        return (
+            {}
+            if decision and decision["explained_variance"] >= minimum
+            else {"is_measured": np.array(bool(decision))}
+        )
+
+    def _read_features(self, context: TaskContext, index: int) -> Sequence[Array]:
+        """Return the float32 features of the base, and those of input ``index`` in its own unit order."""
+        if not self._uploaded_key:
+            return [self.passes.read_features(context, f"checked/{item}") for item in (BASE_INDEX, index)]
+        features = context.read_tensor(index, self._uploaded_key, slice(0, self.passes.sample_count))
+        return np.split(features.astype(np.float32), 2, axis=1)
+
+    def _average_moves(self, context: TaskContext) -> Arrays:
+        """The result is empty if the reference gives features of another scale than the members' data."""
+        if not context.get_result(_REJECTION_KEY):
+            return {}
+        outliers = context.get_result(self._outlier_key)
+        accepted = np.flatnonzero(outliers["weight_factors"]).tolist()
+        all_shares = read_accepted_inputs(self.plan, self.rules.parameters, outliers, context).shares
+        shares = dict(zip(accepted, all_shares, strict=True))
+        if not (indices := [index for index in self.indices if index in shares]):
+            return {}
+        permutations = dict(zip(accepted, self.read_permutations(context, accepted), strict=True))
+        common = find_common_permutations(list(permutations.values()))
+        base, aligned, unaligned = np.zeros((3, self.passes.sample_count, self._weight.shape[1]), np.float32)
+        for index, share in zip(indices, normalize_weights([shares[i] for i in indices]), strict=True):
+            base_features, features = self._read_features(context, index)
+            if not (_is_in_range(base_features) and _is_in_range(features)):
+                return {}
+            base += np.float32(share) * base_features
+            for total, orders in ((aligned, permutations[index]), (unaligned, common)):
+                total += np.float32(share) * take_columns(
+                    features, compute_column_index(self._weight, orders)
+                )
+        probes = [part[0] for part in split_evenly(indices, self.rules.reference_parameters.probe_count)]
+        near_count = sum(is_near_class_statistics(partial(context.read_tensor, i), base) for i in probes)
+        moves = {"base": base, "aligned": aligned - base, "unaligned": unaligned - base}
+        variances = [read_variance(partial(context.read_tensor, index)) for index in probes]
+        moves |= context.get_result(_REJECTION_KEY)
+        moves["variance"] = np.array(statistics.median(variances))
+        return moves if 2 * near_count > len(probes) else {}
+
+
+def _is_in_range(features: Array) -> bool:
+    """Return whether float32 sums of the products of ``features`` stay finite."""
+    return bool((np.abs(features) < MAX_MAGNITUDE).all())
