@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from http import HTTPStatus
 
 import boto3
+import botocore.session
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 from botocore.parsers import ResponseParserError
@@ -33,7 +34,15 @@ class S3Backend(Backend):
         self._bucket, _, prefix = url.removeprefix("s3://").partition("/")
         self._prefix = "".join(f"{part}/" for part in prefix.split("/") if part)
         with _convert_errors():
-            session = boto3.Session(access.access_key_id, access.secret_access_key, region_name=access.region)
+            core_session = botocore.session.Session()
+            # No timestamp is used, and parsing them takes 70% of a listing's CPU time.
+            core_session.get_component("response_parser_factory").set_parser_defaults(timestamp_parser=str)
+            session = boto3.Session(
+                access.access_key_id,
+                access.secret_access_key,
+                region_name=access.region,
+                botocore_session=core_session,
+            )
             endpoint_url = access.endpoint_url and str(access.endpoint_url)
             # By default botocore trusts only its own list of CAs, which lacks a company's.
             has_bundle = any(map(os.getenv, ("AWS_CA_BUNDLE", "REQUESTS_CA_BUNDLE")))
