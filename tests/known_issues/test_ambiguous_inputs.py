@@ -4,9 +4,12 @@ import pytest
 import torch
 from torch import nn
 
-from fedmerge import InvalidInputError
+from fedmerge import Client, InvalidInputError
 from fedmerge.formats.class_list import read_class_list
 from fedmerge.torch import create_update
+from tests.known_issues.support import PromiseViolationError, check_promise
+from tests.torch.stream_training import CatalogFederation, TrainingProcess
+from tests.torch.test_member_normalization import BATCHES, RAW_BATCHES, expect_mismatch
 from tests.torch.test_personalization import assert_accuracy_is_preserved
 
 
@@ -31,3 +34,16 @@ def test_strongly_augmented_copies_of_held_out_samples_are_not_fitted():
         return torch.utils.data.DataLoader(dataset, 32, shuffle=True)
 
     assert_accuracy_is_preserved(create_loader, nn.Sequential)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="start_round reports before it sees the loop's inputs."
+)
+def test_program_that_is_refused_for_its_normalization_leaves_no_report(create_federation, tmp_path):
+    federation = CatalogFederation(create_federation, tmp_path)
+    federation.run_round()
+    process = TrainingProcess(federation.paths[0], RAW_BATCHES, validation_loader=RAW_BATCHES)
+    with expect_mismatch("training loop"):
+        process.train_batches(BATCHES)
+    reports = [item.own for item in Client(federation.paths[0]).list_evaluations() if item.own]
+    check_promise(not reports, f"The scores of unnormalised inputs were reported: {reports}")
