@@ -5,9 +5,9 @@
 
 | State | Count |
 | --- | --- |
-| Open, with a strict `xfail` test | 49 |
+| Open, with a strict `xfail` test | 50 |
 | Open, without a test | 8 |
-| Limits | 21 |
+| Limits | 25 |
 
 ## Open bugs
 
@@ -69,11 +69,11 @@
 | Bug | Test |
 | --- | --- |
 | Repeated columns are not blinded | `tests/known_issues/test_privacy.py::test_repeated_columns_do_not_reveal_those_of_an_absent_member` |
-| Buffers are not blinded | `tests/known_issues/test_privacy.py::test_repeated_merge_does_not_reveal_the_running_statistics_of_an_absent_member` |
+| Buffers are not blinded | `tests/merge/test_rare_buffers.py::test_repeated_merge_does_not_reveal_the_buffer_of_an_absent_member` |
 | Only the first merge after a restore is blinded | `tests/known_issues/test_privacy.py::test_second_merge_after_a_restore_that_lost_two_hides_an_absent_member` |
 | Changes that recur without a rollback are not blinded | `tests/known_issues/test_privacy.py::test_changes_that_recur_in_the_next_round_do_not_reveal_an_absent_member` |
 | Blinded repetitions exceed the bound | `tests/known_issues/test_privacy.py::test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bound` |
-| Weight decay counts as a change | `tests/known_issues/test_privacy.py::test_weight_decay_of_the_others_does_not_reveal_the_rows_that_one_member_trained` |
+| Weight decay counts as a change | `tests/merge/test_rare_changes.py::test_weight_decay_of_the_others_does_not_reveal_the_only_change_of_a_row` |
 | Rounding does not hide a sparse change | `tests/known_issues/test_privacy.py::test_sparse_change_of_a_class_of_one_member_is_hidden_as_by_a_third_input` |
 | The noise of rare classes can be averaged away | `tests/known_issues/test_privacy.py::test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory` |
 
@@ -86,6 +86,7 @@
 | An honest member that learns most is discounted | `tests/known_issues/test_screening.py::test_only_member_that_learns_with_a_loss_function_keeps_its_weight` |
 | A JAX member that normalises in `apply` is rejected | `tests/jax/checks.py::test_normalization_inside_apply_reports_no_other_input_scale` |
 | An embedding model is taken for a classifier | `tests/known_issues/test_ambiguous_inputs.py::test_unnormalized_embedding_model_with_labels_below_its_width_is_refused` |
+| A refused program has already reported | `tests/known_issues/test_ambiguous_inputs.py::test_program_that_is_refused_for_its_normalization_leaves_no_report` |
 | A title becomes a class | `tests/known_issues/test_ambiguous_inputs.py::test_title_without_a_known_word_is_refused` |
 | Personalisation overfits augmented copies | `tests/known_issues/test_ambiguous_inputs.py::test_strongly_augmented_copies_of_held_out_samples_are_not_fitted` |
 
@@ -136,6 +137,8 @@
 | --- | --- |
 | After the loss of all disks, the [archive](../../docs/operator/archive.md#restore-from-it) lacks the changes within its lag. | The archive is asynchronous. |
 | A [recovery](../../docs/operator/recovery.md#after-metadata-was-lost) that lacks two commit logs loses the changes that only they have, suspends all tokens, and can miscount the week's rounds. | A commit is in two logs. |
+| A [restore](../../docs/operator/recovery.md#diverged-sources) on machines that kept the commit logs of a trial restore from the same backup continues that trial. Delete `commit-log/` after a trial. | The sources equal those of a real second restore. |
+| A damaged metadata segment ends a restore from the [archive](../../docs/operator/archive.md#restore-from-it) there, and a spec above 1 MiB is lost with the chunks, like a model. | Both are reported; only the snapshot has two files. |
 | A cluster with two replicas loses uploads with two hosts, unless they share a [zone](../../docs/operator/zones.md). | No copy remains. |
 | Whole-machine copies of all [voters](../../docs/operator/voters.md#limits) serve their old store, and a copy of unused bundles creates a second cluster. | Nothing on a copy shows its age. |
 | With one of three [voters](../../docs/operator/voters.md#limits) down, a restart of another stops the service; after the demotion, a lost disk needs `force-quorum`. | Two voters cannot prove that they are current. |
@@ -151,6 +154,8 @@
 | The [second-admin rule](../../docs/operator/operators.md) counts tokens, and covers only some commands. A backup or a commit log holds the archive's [secrets](../../docs/operator/security.md#secrets). | By design. |
 | A [mistake](../../docs/internals/influence.md#limits) of most members, a few swapped labels, a wrong `sharding` or another preprocessing can pass the outlier stage. | The updates hold no evidence of it. |
 | A few reports can [withdraw](../../docs/operator/version-status.md) an unchanged model, or approve one that harms a minority. | Any statistical test has an error rate. |
+| An [export](../../docs/member/deployment.md)'s threshold, `config.json` and converted weights are unsigned, and a store learns of no withdrawal during an outage. | The member computes them, and no node is reachable. |
+| With a [trainer's callback](../../docs/member/trainers.md), `trainer.predict` has the catalog's order after `load_version`, and `ddp_spawn` gives the launcher no receipt. | Both are documented behaviour. |
 | A 16-bit round that [resumes](../../docs/member/pytorch-training.md#checkpoints) from a checkpoint differs by rounding. | No checkpoint holds the rounding errors. |
 | With few images per class, the [confidence](../../docs/reference/accuracy.md#known-weaknesses) is poorly calibrated, and it accepts most new look-alike products. The federation stays below pooled training. | These are accuracy targets, which the benchmarks measure. |
 | A full-size round [misses](../../docs/reference/performance.md) its targets for time and memory. | These are speed targets, which the benchmarks measure. |
@@ -185,6 +190,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [Files at and beyond the documented limits](large-files-and-specs.md)
 - [A restore or the archive lacked a large spec](large-spec-is-lost.md)
 - [`load_version` in the body of `iterate_rounds` discarded the training](load-version-in-the-round-loop.md)
+- [One member's running statistics were published](lone-running-statistics.md)
 - [Three kinds of model failed in their first round](models-refused-after-the-training.md)
 - [The round momentum of untrained layers exposed a lone member's change](momentum-counts-as-a-change.md)
 - [After `replace-authority` and a rollback, independent updates got noise](new-authority-loses-sketches.md)
@@ -208,10 +214,12 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A proxy's error or a restore discarded a saved update](saved-update-discarded.md)
 - [Scores and error rates did not describe the deployed model](scores-of-another-model.md)
 - [Requests for a second admin were evicted, or matched other values](second-admin-requests.md)
+- [A reference file of few samples lowered the accuracy](small-reference-file.md)
 - [A version changed between its selection and its use](stale-version-selection.md)
 - [A throttled store loaded a withdrawn version](throttling-taken-for-outage.md)
 - [A new training configuration stopped members for good](training-config-change-traps-members.md)
 - [Rollbacks, cancellations and restores ended `iterate_rounds`](unattended-loop-ends.md)
+- [The classifier did not fit a fine-tuned transformer](unchecked-merged-features.md)
 - [Stores got an unreviewed classifier as approved](unreviewed-refit-served-as-approved.md)
 - [Adapters that peft had widened were refused after the training](widened-adapters-lose-round.md)
 

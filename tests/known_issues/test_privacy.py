@@ -17,7 +17,6 @@ from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS
 from tests.end_to_end.test_differencing import History
 from tests.known_issues.support import PromiseViolationError, check_promise
-from tests.merge import test_rare_buffers as buffers
 from tests.merge.test_rare_changes import list_downloads, merge_changes
 from tests.support.catalogs import create_class_names
 from tests.support.recovery import (
@@ -68,17 +67,6 @@ def test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bo
     check_hidden(list_repetition_downloads(earlier, later), earlier[2])
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Only parameters are blinded.")
-def test_repeated_merge_does_not_reveal_the_running_statistics_of_an_absent_member():
-    spec, base, updates = buffers.NETWORK_SPEC, buffers.BASE, buffers.train_members(5)
-    variances = {tensor.name: 1 / compute_max_explained_share(5, 1) - 1 for tensor in spec.tensors}
-    blinded = [blind_update(spec, update, base, variances, 1) for update in updates[:4]]
-    items = buffers.merge_members(updates), buffers.merge_members(blinded), updates[0], updates[4]
-    name = "depthwise_norm.running_mean"
-    *known, change = (item.tensors[name] - base[name] for item in items)
-    check_hidden(known, change, max_share=0.95)  # Three vectors explain part of any ten elements.
-
-
 @pytest.mark.xfail(
     strict=True, raises=PromiseViolationError, reason="Members blind only after a rollback or a restore."
 )
@@ -113,14 +101,6 @@ def test_second_merge_after_a_restore_that_lost_two_hides_an_absent_member(start
     revert_to_backup(cluster, tmp_path / "backup")
     history.ancestry = [history.operator.get_version().number]
     check_hidden([lost_change, run_two_rounds({3}), history.changes[0, 2]], history.changes[3, 2])
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Weight decay counts as a change.")
-def test_weight_decay_of_the_others_does_not_reveal_the_rows_that_one_member_trained():
-    changes = np.array([create_change(member) for member in range(5)])
-    changes[1:, 32:] = -0.01 * BASE[WEIGHT][32:]
-    known = [*list_downloads(merge_changes(changes)), BASE[WEIGHT]]
-    check_hidden([array[32:] for array in known], changes[0, 32:])
 
 
 @pytest.mark.xfail(
