@@ -1,0 +1,74 @@
+"""Rounds whose samples cover a part of the learned classes, or only new ones."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+import torch
+
+from benchmarks.class_coverage import (
+    SCENARIOS,
+    CoverageFederation,
+    measure_rounds,
+    select_classes,
+    train_base,
+)
+
+SEEDS = (100, 101, 102)
+MAX_LOSS, MIN_NEW_CLASS_ACCURACY = 5, 60
+
+
+@pytest.fixture(autouse=True)
+def use_one_thread():
+    thread_count = torch.get_num_threads()
+    torch.set_num_threads(1)
+    yield
+    torch.set_num_threads(thread_count)
+
+
+@cache
+def create_federation(task, head, is_pretrained, has_new_classes, seed):
+    federation = CoverageFederation(task, head, seed)
+    train_base(federation, select_classes("new" if has_new_classes else "5%")[0], is_pretrained)
+    return federation
+
+
+def assert_classes_are_kept(task, head, is_pretrained, scenario, round_count=1, seeds=SEEDS):
+    results = []
+    for seed in seeds:
+        federation = create_federation(task, head, is_pretrained, scenario == "new", seed)
+        torch.manual_seed(seed)
+        results.append(list(measure_rounds(federation, select_classes(scenario)[1], round_count).values()))
+    (base_absent, base_sampled), *models = np.mean(results, axis=0)
+    for absent, sampled in models:
+        assert absent >= base_absent - MAX_LOSS
+        assert sampled >= (MIN_NEW_CLASS_ACCURACY if scenario == "new" else base_sampled - MAX_LOSS)
+
+
+@pytest.mark.parametrize(
+    ("task", "head", "is_pretrained"),
+    [
+        ("frozen", "linear", False),
+        ("frozen", "arcface", True),
+        ("trained", "cosine", False),
+        ("trained", "weight_norm", True),
+        ("spectrum", "scaled", True),
+    ],
+)
+def test_one_round_keeps_the_classes_without_samples_and_learns_the_others(task, head, is_pretrained):
+    for scenario in SCENARIOS:
+        assert_classes_are_kept(task, head, is_pretrained, scenario)
+
+
+@pytest.mark.parametrize(
+    ("task", "head", "scenario"), [("frozen", "cosine", "25%"), ("trained", "linear", "5%")]
+)
+def test_ten_rounds_keep_the_classes_without_samples(task, head, scenario):
+    assert_classes_are_kept(task, head, False, scenario, 10, SEEDS[:1])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The trained backbone forgets the absent classes."
+)
+def test_ten_rounds_of_a_trained_backbone_keep_the_absent_classes_of_a_cosine_head():
+    assert_classes_are_kept("trained", "cosine", False, "75%", 10, SEEDS[:1])
