@@ -57,7 +57,8 @@ def fit_new_rows(
 
     Two directions are added to the rivals' mean row, in units of the deviation between the rivals' logits:
     a discriminant against the rivals' estimated means, and one against the origin, which needs no estimate.
-    The bias gives the class ``new_class_recall`` of its simulated samples.
+    The bias gives the class a fraction of its simulated samples within ``new_class_recalls``. It is lower if
+    one rival has most of them, because that is likely a look-alike class.
     """
     whitening, size = classes.whitening, len(classes.center)
     features = multiply_matrices(classes.means[new_classes], whitening.root) + classes.center
@@ -99,9 +100,12 @@ def fit_new_rows(
             scales = factor * unit / np.maximum(measure_deviations(direction), _TINY)
             directions += (scales[:, None] * direction).astype(np.float32)
 
+        low, high = parameters.new_class_recalls
+        ranks = ((high - (high - low) * np.square(shares.max(axis=0))) * _SAMPLE_COUNT).astype(np.int64)
+
         def compute_bias(rows: Array) -> Array:
             deficits = np.sort(maxima - simulate_logits(rows), axis=0)
-            return np.asarray(deficits[int(parameters.new_class_recall * _SAMPLE_COUNT)])
+            return np.asarray(deficits[ranks, np.arange(len(rows))])
 
         def absorb_bias(rows: Array) -> Array:
             """A row's component along its class's mean acts as its bias."""

@@ -52,7 +52,7 @@ class ClassifierParameters:
     rival_weight: float = 0.45
     origin_weight: float = 0.3
     """The deviations of the two directions in a new class's row, relative to that between its rivals."""
-    new_class_recall: float = 0.9
+    new_class_recalls: tuple[float, float] = (0.7, 0.9)
 
     max_stable_squared_move: float = 0.1
     """Features are stable if training moves the class means by at most this fraction of their variance."""
