@@ -26,6 +26,8 @@ from fedmerge.merge.rules import MergeRules
 
 def build_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
     """Each view reads through the later ones, so prefixes are relayed in the catalog's order."""
+    if not rules.classifier_parameters.scores_stored_rows:
+        plan = replace(plan, stored_spec=None)
     if plan.has_base:
         rules = replace(rules, parameters=adapt_to_drift_correction(plan, rules.parameters))
     else:

@@ -71,6 +71,7 @@ class MergePlan:
     ``base_class_counts`` has the classifier's row count of each base model, by input index.
     ``noise_variance`` is that of the merge request, for algorithm 3. ``scored_indices`` are negative
     input indices of further models, whose objectives the summary reports. They affect no other result.
+    ``stored_spec`` is the federation's spec, if ``spec`` presents its head as a linear layer.
     """
 
     spec: ModelSpec
@@ -84,6 +85,7 @@ class MergePlan:
     reference_inputs: ReferenceInputs | None = None
     base_version: int = 0
     base_class_counts: Mapping[int, int] = field(default_factory=dict, compare=False)
+    stored_spec: ModelSpec | None = field(default=None, compare=False)
 
     def get_base_index(self, input_index: int) -> int | None:
         """Return the index of the model that an input was trained from, or None if the plan lacks it."""

@@ -52,7 +52,7 @@ class ComponentGuard:
         if self.is_aligned:
             unaligned = context.get_result(unaligned_key)
             proposals += [self._get_tensors(unaligned, prefix) for prefix in (WEIGHT_PREFIX, _MEAN_PREFIX)]
-        values = [objective.evaluate(tensors) for tensors in proposals]
+        values = [objective.evaluate_proposal(tensors) for tensors in proposals]
         index = min(range(len(values)), key=values.__getitem__)
         self.check_range(inputs, proposals[index], values)
         tensors, changes = quantize_candidate(inputs.plan, context, proposals[index])
@@ -74,7 +74,9 @@ class ComponentGuard:
         if not (candidate := context.get_result(candidate_key)) or not (inputs := self.read_inputs(context)):
             return {}
         objective = ComponentObjective(inputs, self.preparer.component, self.parameters)
-        return {"objective": np.array(objective.evaluate(self._get_tensors(candidate, WEIGHT_PREFIX)))}
+        return {
+            "objective": np.array(objective.evaluate_proposal(self._get_tensors(candidate, WEIGHT_PREFIX)))
+        }
 
     def _get_tensors(self, result: Arrays, prefix: str) -> Arrays:
         return {name: result[prefix + name] for name in self.preparer.component.tensor_names}

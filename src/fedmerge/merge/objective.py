@@ -12,6 +12,7 @@ from fedmerge.merge.averaging.component_term import AveragedComponent
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.component import create_classifier_term
+from fedmerge.merge.classifier.heads import round_as_stored
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.graph import Arrays
 from fedmerge.merge.term import Term
@@ -34,6 +35,11 @@ class ComponentObjective:
 
     def compute_mean(self) -> Arrays:
         return self._convert_dtypes(self._term.compute_mean())
+
+    def evaluate_proposal(self, tensors: Arrays) -> float:
+        """Return the term for ``tensors`` as they would be published. A frozen head keeps the base's bits."""
+        is_frozen = self._inputs.has_frozen_weight
+        return self.evaluate(tensors if is_frozen else round_as_stored(self._inputs.plan, tensors))
 
     def evaluate(self, tensors: Arrays) -> float:
         """Return the term for any ``tensors`` of the spec's shapes."""

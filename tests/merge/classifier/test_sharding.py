@@ -7,6 +7,7 @@ import pytest
 
 from benchmarks.merge.updates import create_base_model, create_member_update
 from fedmerge import ConflictError, Update, create_mlp_spec, merge_updates
+from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.formats.head import HeadSpec
 from fedmerge.formats.head_rows import encode_rows
 from fedmerge.formats.model_file import ModelArrays
@@ -188,22 +189,17 @@ def test_retired_and_new_classes_get_the_unsharded_rows(enable_sharding):
         np.testing.assert_allclose(bias[290:310], np.delete(bias, slice(290, 310)).mean() - 16, atol=1e-4)
 
 
-@pytest.mark.parametrize("layout", ["transposed", "magnitude"])
-def test_a_head_is_published_in_its_own_layout(enable_sharding, layout):
-    federation, is_transposed = create_trained_federation(has_bias=False), layout == "transposed"
-    magnitude = None if is_transposed else "magnitude"
-    head = HeadSpec(
-        weight="weight", magnitude=magnitude, normalizes_rows=bool(magnitude), class_axis=int(is_transposed)
-    )
+def convert_head(federation, head, dtype):
+    """Return the spec, the base and the updates of a round, in the layout of ``head``."""
 
     def encode_head(rows):
-        return {name: array.astype(np.float32) for name, array in encode_rows(head, rows).items()}
+        return {name: array.astype(NUMPY_DTYPES[dtype]) for name, array in encode_rows(head, rows).items()}
 
     def convert_update(update):
         tensors = encode_head(update.tensors["weight"])
         arrays = {key: array for key, array in update.arrays.items() if not key.startswith("kronecker/")}
         arrays |= {f"weight/{name}": array for name, array in tensors.items()}
-        arrays |= {f"fisher/{name}": np.ones_like(array) for name, array in tensors.items()}
+        arrays |= {f"fisher/{name}": np.ones(array.shape, np.float32) for name, array in tensors.items()}
         return Update(arrays, update.sample_count, update.base_version)
 
     base, updates = (
@@ -211,11 +207,25 @@ def test_a_head_is_published_in_its_own_layout(enable_sharding, layout):
         list(map(convert_update, federation.create_updates())),
     )
     spec = ModelSpec(
-        tensors=tuple(create_tensor_spec(name, array.shape) for name, array in base.items()),
+        tensors=tuple(
+            create_tensor_spec(name, array.shape).model_copy(update={"dtype": dtype})
+            for name, array in base.items()
+        ),
         layers=tuple(LayerSpec(name=name, kind="other", weight=name) for name in base),
         classifier="weight",
         head=head,
     )
+    return spec, base, updates
+
+
+@pytest.mark.parametrize("layout", ["transposed", "magnitude"])
+def test_a_head_is_published_in_its_own_layout(enable_sharding, layout):
+    federation, is_transposed = create_trained_federation(has_bias=False), layout == "transposed"
+    magnitude = None if is_transposed else "magnitude"
+    head = HeadSpec(
+        weight="weight", magnitude=magnitude, normalizes_rows=bool(magnitude), class_axis=int(is_transposed)
+    )
+    spec, base, updates = convert_head(federation, head, "F32")
     expected = merge_updates(spec, updates, base_model=base)
     enable_sharding(anchor_count=CLASS_COUNT)
     result = merge_updates(spec, updates, base_model=base)
@@ -264,3 +274,15 @@ def test_200_000_classes_and_300_million_parameters_are_admitted_with_8_gb_per_n
     capacity.check_merge_fits(8 * 10**9, spec, "kronecker", 60)
     with pytest.raises(ConflictError, match="GB on each node"):
         capacity.check_merge_fits(8 * 10**9, spec, "kronecker", 60, has_base=False)
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_a_published_weight_norm_head_has_the_recorded_objective(enable_sharding, is_sharded):
+    federation = create_trained_federation(has_bias=False)
+    head = HeadSpec(weight="weight", magnitude="magnitude", normalizes_rows=True)
+    spec, base, updates = convert_head(federation, head, "BF16")
+    if is_sharded:
+        enable_sharding()
+    result = merge_updates(spec, updates, base_model=base)
+    scored = merge_updates(spec, updates, base_model=base, scored_models=[result.tensors])
+    assert scored.model_objectives == (result.objective,)

@@ -75,7 +75,9 @@ def build_with_linear_head(plan: MergePlan, build_graph: Callable[[MergePlan], T
         return build_graph(plan)
     # Tasks cannot rely on reading only some classes of a base whose classes are its columns.
     class_counts = {} if head.class_axis else plan.base_class_counts
-    graph = build_graph(replace(plan, spec=linearize_spec(spec), base_class_counts=class_counts))
+    graph = build_graph(
+        replace(plan, spec=linearize_spec(spec), base_class_counts=class_counts, stored_spec=spec)
+    )
     keys = (WEIGHT_PREFIX + head.weight, FISHER_PREFIX + head.weight)
     readers = [task for task in graph.tasks.values() if get_read_keys(task.reads).intersection(keys)]
     graph = apply_view(graph, readers, partial(_RowReader, spec=spec), partial(_list_sources, head))
@@ -163,8 +165,20 @@ def _store_rows(
         }
         if len(base[head.weight]) and np.array_equal(decode_rows(head, base), tensors[head.weight]):
             return tensors | {name: np.array(array) for name, array in base.items()}
-    encoded = encode_rows(head, tensors[head.weight])
-    return tensors | {
+    return tensors | _encode_tensors(plan.spec, tensors[head.weight])
+
+
+def _encode_tensors(spec: ModelSpec, rows: Array) -> Arrays:
+    specs = spec.tensors_by_name
+    return {
         name: round_to_dtype(array, specs[name]).reshape(-1, *specs[name].shape[1:])
-        for name, array in encoded.items()
+        for name, array in encode_rows(spec.classifier_head, rows).items()
     }
+
+
+def round_as_stored(plan: MergePlan, tensors: Arrays) -> Arrays:
+    """Return ``tensors`` with the head's rows as a reader decodes them from a rounded magnitude."""
+    spec = plan.stored_spec
+    if spec is None or not (head := spec.classifier_head).magnitude or head.weight not in tensors:
+        return tensors
+    return tensors | {head.weight: decode_rows(head, _encode_tensors(spec, tensors[head.weight]))}

@@ -12,6 +12,9 @@ class ClassifierParameters:
     measure_coverage: Callable[..., Any] | None = None
     """A released algorithm's replacements of the functions with these names."""
 
+    scores_stored_rows: bool = True
+    """Whether the guard scores a head's rows after their magnitudes are rounded."""
+
     max_sample_count: float = 64.0
     """One input's mean of a class counts as at most so many samples."""
     offset_ridge: float = 4.0

@@ -13,6 +13,7 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.component import REFIT_PREFIX
+from fedmerge.merge.classifier.heads import round_as_stored
 from fedmerge.merge.classifier.pooled_arrays import UNFITTED_KEY
 from fedmerge.merge.classifier.term import ErrorModel, compute_distance, read_head_rows, sum_squares
 from fedmerge.merge.graph import Arrays
@@ -44,8 +45,9 @@ def score_block(
         {name: inputs.context.read_tensor(index, WEIGHT_PREFIX + name, rows) for name in proposals[0]}
         for index in inputs.plan.scored_indices
     ]
+    published = [_round_proposal(inputs, fit, item) for item in proposals]
     return {
-        **_compute_scores(inputs.plan.spec, rows, fit, proposals[_DISCRIMINANT_INDEX], [*proposals, *models]),
+        **_compute_scores(inputs.plan.spec, rows, fit, proposals[_DISCRIMINANT_INDEX], [*published, *models]),
         **{f"{index}/{name}": array for index, item in enumerate(proposals) for name, array in item.items()},
         **refitted,
     }
@@ -57,7 +59,12 @@ def rescore_block(
     """Return the scores of the aligned ``candidate`` in the unaligned order of ``fit`` and ``block``."""
     discriminant = _get_proposal(block, _DISCRIMINANT_INDEX)
     tensors = {name: candidate[WEIGHT_PREFIX + name] for name in discriminant}
-    return _compute_scores(inputs.plan.spec, rows, fit, discriminant, [tensors])
+    return _compute_scores(inputs.plan.spec, rows, fit, discriminant, [_round_proposal(inputs, fit, tensors)])
+
+
+def _round_proposal(inputs: AlignedInputs, fit: Arrays, tensors: Arrays) -> Arrays:
+    """A frozen head is not fitted, and keeps the base's bits."""
+    return tensors if UNFITTED_KEY in fit else round_as_stored(inputs.plan, tensors)
 
 
 def _get_proposal(block: Arrays, index: int) -> Arrays:

@@ -20,6 +20,7 @@ _CLASSIFIER_PARAMETERS = ClassifierParameters(
     estimate_first_classes=estimate_classes,
     measure_coverage=measure_coverage,
     searches_rivals=False,
+    scores_stored_rows=False,
 )
 _REFERENCE_PARAMETERS = ReferenceParameters(min_distinct_sample_count=0, checked_sample_count=0)
 
