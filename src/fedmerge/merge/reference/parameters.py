@@ -9,6 +9,7 @@ class ReferenceParameters:
     """Relative to the mean variance of a regression's sources."""
     independent_ridge: float = 0.005
     """Replaces ``ridge`` in a merge without a base."""
+    shrinks_toward_base: bool = True
     residual_variance_weight: float = 0.5
     probe_count: int = 7
     """The number of inputs whose own class means test the reference."""

@@ -89,7 +89,7 @@ class Measurement:
 
     def __init__(self, plan: MergePlan, outlier_key: str, parameters: ReferenceParameters) -> None:
         assert plan.spec.backbone is not None
-        self._plan, self._parameters = plan, parameters
+        self._plan, self._parameters, self._outlier_key = plan, parameters, outlier_key
         self._tensor_names, self._uploaded_key = plan.spec.backbone.tensor_names, get_uploaded_key(plan)
         self._indices = list_measured_inputs(plan)
         self.tasks = build_diversity_tasks(plan, outlier_key, self._indices, self._uploaded_key, parameters)
@@ -141,7 +141,7 @@ class Measurement:
                     f"{REGRESSIONS_PREFIX}{name}/{indices[0]}",
                     partial(self._fit_regressions, name, indices, condition_key),
                     reads,
-                    (*filter(None, [condition_key]), *keys, *self._passes.task_keys[name]),
+                    (*filter(None, [condition_key]), *keys, *self._passes.task_keys[name], self._outlier_key),
                     seconds * len(indices),
                     condition_key,
                     memory_bytes=4 * size * (8 * sample_count + 20 * size),
@@ -241,31 +241,42 @@ class Measurement:
         if condition_key and not context.get_result(condition_key):
             return {}
         targets, arrays = self._passes.read_features(context, name), Arrays()
+        # The ridge shrinks toward the part of the base's features that a short step leaves in the targets.
+        step = float(context.get_result(self._outlier_key)["step"])
+        prior = 1 - step if self._parameters.shrinks_toward_base else 0.0
         for index in indices:
             digest = self._plan.inputs[index].digest
             if self._plan.inputs[index].age:
                 base_features = self._read_base_features(context)
                 regressions = {
-                    digest: self._fit_regression(base_features, targets, self._parameters.ridge),
+                    digest: self._fit_regression(base_features, targets, self._parameters.ridge, prior),
                     digest + LATE_SUFFIX: self._fit_input_regression(context, index, base_features),
                 }
             else:
-                regressions = {digest: self._fit_input_regression(context, index, targets)}
+                regressions = {digest: self._fit_input_regression(context, index, targets, prior)}
             if all(all(np.isfinite(a).all() for a in r) and r.matrix.any() for r in regressions.values()):
                 arrays |= {f"{k}/{f}": a for k, r in regressions.items() for f, a in r._asdict().items()}
         return arrays
 
-    def _fit_regression(self, sources: Array, targets: Array, ridge: float) -> Regression:
-        regression = fit_regression(sources, targets, ridge)
+    def _fit_regression(self, sources: Array, targets: Array, ridge: float, prior: float = 0.0) -> Regression:
+        """The ridge shrinks toward ``prior`` times the first columns of ``sources``."""
+        size = targets.shape[1]
+        regression = fit_regression(
+            sources, targets - np.float32(prior) * sources[:, :size] if prior else targets, ridge
+        )
+        if prior:
+            regression.matrix[np.diag_indices(size)] += np.float32(prior)
         weight = self._parameters.residual_variance_weight
         return regression._replace(covariance=weight * regression.covariance)
 
-    def _fit_input_regression(self, context: TaskContext, index: int, targets: Array) -> Regression:
+    def _fit_input_regression(
+        self, context: TaskContext, index: int, targets: Array, prior: float = 0.0
+    ) -> Regression:
         """Return a regression on the features of the input's statistics, and on its map's residuals."""
         features, parameters = self._read_features(context, index), self._parameters
         if not self._has_own_base(index):
             return self._fit_regression(features, targets, parameters.independent_ridge)
-        regression = self._fit_regression(features, targets, parameters.ridge)
+        regression = self._fit_regression(features, targets, parameters.ridge, prior)
         return substitute_feature_map(partial(context.read_tensor, index), regression)
 
 

@@ -22,7 +22,9 @@ _CLASSIFIER_PARAMETERS = ClassifierParameters(
     searches_rivals=False,
     scores_stored_rows=False,
 )
-_REFERENCE_PARAMETERS = ReferenceParameters(min_distinct_sample_count=0, checked_sample_count=0)
+_REFERENCE_PARAMETERS = ReferenceParameters(
+    min_distinct_sample_count=0, checked_sample_count=0, shrinks_toward_base=False
+)
 
 
 @dataclass(frozen=True)
