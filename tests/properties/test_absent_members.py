@@ -23,3 +23,22 @@ def test_exclusive_classes_lose_at_most_ten_points_on_average_in_three_absences(
         for seed in range(6)
     ]
     assert fmean(losses) <= 0.1
+
+
+@pytest.mark.parametrize(
+    "samples_per_class",
+    [
+        pytest.param(
+            15,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="With 15 samples per class, they lose about 7 points.",
+            ),
+        ),
+        150,
+    ],
+)
+def test_exclusive_classes_lose_at_most_five_points_on_average_in_three_absences(samples_per_class):
+    losses = [measure_accuracy_loss(seed, samples_per_class, 1, 3) for seed in range(100, 104)]
+    assert fmean(losses) <= 0.05

@@ -61,6 +61,8 @@ def _limit_step(
     coverage = measure(plan, is_described, parameters, context)
     while step * _FULL_STEP_COVERAGE > coverage and step > _MIN_STEP:
         step /= 2
+    if step < 1 and np.count_nonzero(is_described) < plan.spec.feature_count:
+        step *= parameters.few_class_step_factor
     return result | {"step": np.array(min(float(result["step"]), step))}
 
 

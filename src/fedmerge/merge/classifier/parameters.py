@@ -57,6 +57,10 @@ class ClassifierParameters:
     """The deviations of the two directions in a new class's row, relative to that between its rivals."""
     new_class_recalls: tuple[float, float] = (0.7, 0.9)
 
+    few_class_step_factor: float = 1 / 4
+    """Multiplies a step that the coverage has lowered, if the round has fewer classes than features. Training
+    then discards features that only the other classes need."""
+
     max_stable_squared_move: float = 0.1
     """Features are stable if training moves the class means by at most this fraction of their variance."""
     late_majority_step: float = 1 / 2

@@ -20,6 +20,7 @@ _CLASSIFIER_PARAMETERS = ClassifierParameters(
     estimate_first_classes=estimate_classes,
     measure_coverage=measure_coverage,
     searches_rivals=False,
+    few_class_step_factor=1.0,
     scores_stored_rows=False,
 )
 _REFERENCE_PARAMETERS = ReferenceParameters(
