@@ -71,4 +71,4 @@ def test_ten_rounds_keep_the_classes_without_samples(task, head, scenario):
     strict=True, raises=AssertionError, reason="The trained backbone forgets the absent classes."
 )
 def test_ten_rounds_of_a_trained_backbone_keep_the_absent_classes_of_a_cosine_head():
-    assert_classes_are_kept("trained", "cosine", False, "75%", 10, SEEDS[:1])
+    assert_classes_are_kept("trained", "cosine", False, "25%", 10, [0])

@@ -178,6 +178,8 @@ class Anchor:
         gain = accuracy - base_accuracy - float(np.fmax(excess, 0))
         absent_weight = self.reliability if absent_count else 1.0
         absent_weight *= 1 - _interpolate(base_accuracy - accuracy, *parameters.loss_limits)
+        if absent_weight < 1:  # Repeated blends would converge to V, so each must gain something.
+            absent_weight *= _interpolate(gain, 0, parameters.gain_limits[0] / 2)
         weight = max(_interpolate(gain, *parameters.gain_limits), absent_weight)
         scale = base_deviation / deviation if base_deviation and deviation else 1.0
         return _Blend(scale, weight, absent_weight, coverage)
