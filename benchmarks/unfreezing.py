@@ -2,8 +2,8 @@
 
     python -m benchmarks.unfreezing dinov2 --seed 100 --head cosine --algorithm-version 4
 
-Four members each stock 4 of 10 classes, and get new images in every round. `patterns` is a task on which the
-pretrained features are poor. The others use Fashion-MNIST, on which they are good.
+Four members each stock 4 of 10 classes, and get new images in every round. `dinov2` and `resnet` use
+Fashion-MNIST. The others use random patterns; on the weak ones, the pretrained features are poor.
 """
 
 import argparse
@@ -59,9 +59,9 @@ def create_fashion_sampler():
     return lambda labels: (images[[next(pools[label]) for label in labels]] / 255 - 0.45) / 0.225
 
 
-def create_pattern_sampler():
+def create_pattern_sampler(amplitude):
     patterns = torch.randn(CLASS_COUNT, 3, 6, 6)
-    return lambda labels: 0.45 * patterns[labels] + 0.6 * torch.randn(len(labels), 3, 6, 6)
+    return lambda labels: amplitude * patterns[labels] + 0.6 * torch.randn(len(labels), 3, 6, 6)
 
 
 class Workload(NamedTuple):
@@ -76,7 +76,10 @@ class Workload(NamedTuple):
 WORKLOADS = {
     "dinov2": Workload(lambda: Dinov2Features(12), 768, create_fashion_sampler, 42, 384, 1e-4),
     "resnet": Workload(create_resnet_features, 256, create_fashion_sampler, 32, 1536, 1e-3),
-    "patterns": Workload(lambda: Dinov2Features(4), 768, create_pattern_sampler, 28, 256, 1e-4),
+    "patterns": Workload(lambda: Dinov2Features(4), 768, lambda: create_pattern_sampler(0.45), 28, 256, 1e-4),
+    "weak-patterns": Workload(
+        lambda: Dinov2Features(4), 768, lambda: create_pattern_sampler(0.25), 28, 256, 1e-4
+    ),
 }
 
 

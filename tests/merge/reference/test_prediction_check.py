@@ -105,6 +105,18 @@ def test_step_is_shortened_if_the_mean_saturates_the_features(has_trained_head, 
     assert 0 < version.step < 0.1
 
 
+@pytest.mark.parametrize(("score", "is_shortened"), [(0.1, True), (0.9, False)])
+def test_step_is_checked_if_the_reference_is_barely_accepted(score, is_shortened, monkeypatch):
+    monkeypatch.setattr("fedmerge.merge.reference.tasks.pool_scores", lambda scores: score)
+    assert (merge_round(create_round(nn.Tanh, 8.0)).step < 0.1) == is_shortened
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Small updates omit their reference features.")
+def test_prediction_is_checked_if_members_of_a_large_backbone_upload_no_features(monkeypatch):
+    monkeypatch.setattr(reference, "_MAX_SMALL_BACKBONE_COST", 0)
+    assert merge_round(create_round(nn.Tanh, 8.0)).accuracy > 0.95
+
+
 def test_step_is_not_shortened_if_the_prediction_is_right():
     assert merge_round(create_round(nn.Tanh, 0.05)).step > 0.8
 
