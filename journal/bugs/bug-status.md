@@ -5,9 +5,9 @@
 
 | State | Count |
 | --- | --- |
-| Open, with a strict `xfail` test | 50 |
-| Open, without a test | 8 |
-| Limits | 25 |
+| Open, with a strict `xfail` test | 53 |
+| Open, without a test | 14 |
+| Limits | 26 |
 
 ## Open bugs
 
@@ -38,7 +38,7 @@
 | --- | --- |
 | The objective is circular | `tests/known_issues/test_objective.py::test_version_scores_no_worse_on_the_uploaded_weights_than_their_importance_weighted_mean` |
 | The extrapolation overshoots converged members | `tests/known_issues/test_objective.py::test_version_of_converged_members_has_about_their_loss` |
-| A `weight_norm` head is rounded after the guard | `tests/known_issues/test_objective.py::test_published_weight_norm_head_has_the_objective_of_its_manifest` |
+| A sharded `weight_norm` head is rounded after the guard | No test. It was read in the code, and not reproduced. |
 
 ### Averaging and estimated class means
 
@@ -49,12 +49,21 @@
 | A member's unit order changes the predictions | `tests/known_issues/test_small_federations.py::test_unit_order_of_one_member_does_not_change_the_predictions` |
 | Late statistics lower a version below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_the_only_member_with_several_classes_is_late` |
 | A late update without its base undoes training | `tests/known_issues/test_lost_data.py::test_late_update_whose_base_is_unreadable_is_rejected_or_undoes_no_round` |
+| A large backbone's predicted features are unchecked | `tests/merge/reference/test_prediction_check.py::test_prediction_is_checked_if_members_of_a_large_backbone_upload_no_features` |
+| An accurate transformer improves slowly | No test. It needs a pretrained model, which CI does not have. |
+| A ResNet's first unfrozen version loses accuracy | No test. It needs a pretrained model, which CI does not have. |
 | Only late inputs cost accuracy | No test. No quick case with a wide margin is known. |
 
 ### Classes that a round does not train
 
 | Bug | Test |
 | --- | --- |
+| A new class displaces a look-alike without samples | No test. None is written. |
+| Added classes erase old ones in a small ArcFace network | No test. It takes seed 60020 of `tests.scenario`, which was not run on algorithm 5. |
+| A trained backbone forgets absent classes | `tests/torch/test_partial_rounds.py::test_ten_rounds_of_a_trained_backbone_keep_the_absent_classes_of_a_cosine_head` |
+| An absent member's small classes lose over 5 points | `tests/properties/test_absent_members.py::test_exclusive_classes_lose_at_most_five_points_on_average_in_three_absences` |
+| A restored class's first training is discarded | `tests/known_issues/test_averaged_heads.py::test_training_of_a_restored_class_enters_its_first_version` |
+| A frozen cosine head predicts a retired class | No test. None is written. |
 | An averaged head loses an absent member's classes | `tests/known_issues/test_averaged_heads.py::test_exclusive_classes_under_a_batch_norm_of_the_logits_lose_at_most_five_points_in_an_absence` |
 
 ### Privacy costs accuracy
@@ -157,6 +166,7 @@
 | An [export](../../docs/member/deployment.md)'s threshold, `config.json` and converted weights are unsigned, and a store learns of no withdrawal during an outage. | The member computes them, and no node is reachable. |
 | With a [trainer's callback](../../docs/member/trainers.md), `trainer.predict` has the catalog's order after `load_version`, and `ddp_spawn` gives the launcher no receipt. | Both are documented behaviour. |
 | A 16-bit round that [resumes](../../docs/member/pytorch-training.md#checkpoints) from a checkpoint differs by rounding. | No checkpoint holds the rounding errors. |
+| A round that covers only a few of the learned classes takes a short [step](../../docs/internals/merge-method.md#the-step), so those classes hardly improve. | The step protects the other classes. |
 | With few images per class, the [confidence](../../docs/reference/accuracy.md#known-weaknesses) is poorly calibrated, and it accepts most new look-alike products. The federation stays below pooled training. | These are accuracy targets, which the benchmarks measure. |
 | A full-size round [misses](../../docs/reference/performance.md) its targets for time and memory. | These are speed targets, which the benchmarks measure. |
 | GPUs, ARM, the Dockerfile and the accuracy with over 32,768 classes are untested. Versions of algorithms 1 to 3 cannot score another model. | No fault is known in the former, and released algorithms are frozen. |
@@ -211,6 +221,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A restore discarded intact models, and made lost ones unrepairable](restore-discards-models.md)
 - [After a restore, retention deleted the deployed version](restore-exposes-best-version-to-retention.md)
 - [Retention blocked a continued round](retention-blocks-continued-round.md)
+- [A round erased the classes that it had no samples of](rounds-erase-classes-without-samples.md)
 - [A proxy's error or a restore discarded a saved update](saved-update-discarded.md)
 - [Scores and error rates did not describe the deployed model](scores-of-another-model.md)
 - [Requests for a second admin were evicted, or matched other values](second-admin-requests.md)
@@ -221,6 +232,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [Rollbacks, cancellations and restores ended `iterate_rounds`](unattended-loop-ends.md)
 - [The classifier did not fit a fine-tuned transformer](unchecked-merged-features.md)
 - [Stores got an unreviewed classifier as approved](unreviewed-refit-served-as-approved.md)
+- [A published `weight_norm` head did not have the manifest's objective](weight-norm-objective.md)
 - [Adapters that peft had widened were refused after the training](widened-adapters-lose-round.md)
 
 ## Known bugs of e9feae8

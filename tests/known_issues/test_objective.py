@@ -84,9 +84,6 @@ def test_version_of_converged_members_has_about_their_loss():
     check_promise(loss <= 1.5 * max(losses), f"The version has {loss=:.3g}, and the members {losses=}.")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="The head's rows are rounded again after the guard."
-)
 def test_published_weight_norm_head_has_the_objective_of_its_manifest():
     centers, head = torch.randn(16, 48), nn.utils.parametrizations.weight_norm(nn.Linear(48, 16))
     model = nn.Sequential(nn.Linear(48, 48).requires_grad_(False), nn.ReLU(), head).bfloat16()
@@ -103,4 +100,4 @@ def test_published_weight_norm_head_has_the_objective_of_its_manifest():
         updates.append(create_update(model, [(inputs, labels)], base_model=base, spec=spec))
     result = merge_updates(spec, updates, base_model=base)
     (score,) = merge_updates(spec, updates, base_model=base, scored_models=[result.tensors]).model_objectives
-    check_promise(score == pytest.approx(result.objective, rel=1e-3), f"{score=}, {result.objective=}")
+    assert score == pytest.approx(result.objective, rel=1e-3)
