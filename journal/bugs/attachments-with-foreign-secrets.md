@@ -6,7 +6,7 @@
 
 **Cause.** To accept tokenizers' settings and scripts, the check had been narrowed to 64 hexadecimal digits.
 
-**Fix.** It refuses a quoted literal for `token`, and a long literal for any name that ends in token, secret, password or an API or access key.
+**Fix.** It refuses a quoted literal for `token`, and a long literal with a digit, or a Hugging Face token, for any name that ends in token, secret, password or an API or access key.
 Expressions and bracketed special tokens pass. A secret under another name is still not recognised.
 
 **Tests.** The cases `other.toml`, `hub.env` and `s3.json` in `tests/end_to_end/test_training_config.py`; the first is the one that had been removed.

@@ -6,6 +6,6 @@
 
 **Cause.** `load_version` ends a round, and the loop took that for a call of `finish_round`.
 
-**Fix.** Within the loop, the call finishes the round first. Before any optimizer step it is refused, and the round continues.
+**Fix.** Within the loop, the call finishes the round first. While the weights are unchanged, it is refused, and the round continues.
 
 **Test.** `test_load_version_in_the_round_loop_uploads_the_training_first`.

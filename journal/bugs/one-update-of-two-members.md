@@ -8,6 +8,6 @@ third member recovered the whole change of the other.
 **Cause.** Only the local merge and the simulation compared digests across members.
 
 **Fix.** The coordinator rejects each copy in a sealed round with `duplicate_update`. Refusing it at the upload was rejected: acceptances
-would then guard on each other. An update that differs in one bit is still another update.
+would then guard on each other. That member's repetition is refused too; an independent test had it merged in the next round. An update that differs in one bit is still another update.
 
 **Test.** `test_update_under_two_members_credentials_counts_once`.

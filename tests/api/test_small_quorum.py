@@ -2,6 +2,7 @@
 
 import pytest
 
+from fedmerge import UploadRejectedError
 from fedmerge.protocol.tokens import hash_token
 from tests.api.federation import SPEC, Federation, create_update, get_error
 from tests.support.commands import assert_command_fails, run_json_command
@@ -51,3 +52,5 @@ def test_update_under_two_members_credentials_counts_once(shared_cluster, tmp_pa
     members[member].upload(create_update(2))
     manifest = members["c"].wait_for_version(receipts["c"], DEFAULT_TIMEOUT_SECONDS).manifest
     assert len({item.digest for item in manifest.inputs}) == 3
+    with pytest.raises(UploadRejectedError, match="duplicate_update"):
+        members[member].upload(create_update(0))

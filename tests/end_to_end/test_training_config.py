@@ -141,6 +141,9 @@ def test_attachments_that_resemble_secrets_are_published_and_replace_only_their_
     for digit in (b"1", b"2"):
         contents = {"tokenizer.toml": b'token = "[CLS%s]"' % digit, "model.sha256": digit * 64 + b"\n"}
         contents["train.py"] = b'token = previous_padding_token\neos_token = "<|endoftext|>"\ncls_token = x'
+        contents["names.json"] = (
+            b'{"Pop Secret": "snacks/popcorn/microwave", "cls_token": "embeddings.cls_token"}'
+        )
         paths = [write_file(tmp_path / name, content) for name, content in contents.items()]
         revisions.append((operator.change_training_config(attachments=paths), contents))
     for revision, contents in (revisions[0], revisions[0], revisions[1], revisions[0]):

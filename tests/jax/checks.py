@@ -125,6 +125,14 @@ def test_member_joins_pytorch_members_through_restarts_and_catalog_changes(creat
             ]
             updates, _ = optimizer.update(jax.tree.map(lambda p: jnp.full_like(p, 1e-12), parameters), state)
             assert correction.any() and np.allclose(12 * updates["0.weight"], correction)
+            accumulating = training.wrap_optimizer(optax.MultiSteps(optax.sgd(0.1), 4), 12)
+            gradients, accumulated = (
+                jax.tree.map(lambda p: jnp.full_like(p, 1e-12), parameters),
+                accumulating.init(parameters),
+            )
+            for _ in range(4):
+                updates, accumulated = accumulating.update(gradients, accumulated, parameters)
+            assert np.allclose(3 * updates["0.weight"], correction)
         compute_gradients = jax.jit(
             jax.grad(lambda p, x, y, t=training: t.compute_loss(apply_perceptron(p, x), y))
         )

@@ -12,13 +12,14 @@ from tests.support.federations import start_federation
 from tests.support.restores import delete_commit_logs, delete_metadata, run_cluster_command
 from tests.support.waiting import wait_until
 
-PREVIOUS_VERSION = 3  # The last algorithm that adds noise to a repeated merge.
+PREVIOUS_VERSION = NEWEST_ALGORITHM_VERSION - 1
+NOISY_VERSION = 3  # The last algorithm that adds noise to a repeated merge.
 
 
-async def write_previous_version(config):
+async def write_previous_version(config, version):
     async with config.create_store() as store:
         for node in await read_node_records(store):
-            previous_node = node.model_copy(update={"algorithm_version": PREVIOUS_VERSION})
+            previous_node = node.model_copy(update={"algorithm_version": version})
             await store.commit([], build_record_writes(previous_node))
 
 
@@ -29,6 +30,7 @@ async def write_previous_version(config):
         (NEWEST_ALGORITHM_VERSION, ("--undo-revocations",)),
         (PREVIOUS_VERSION, ()),
         (PREVIOUS_VERSION, ("--undo-revocations",)),
+        (NOISY_VERSION, ("--undo-revocations",)),
         (None, ()),
     ],
 )
@@ -44,16 +46,16 @@ def test_only_a_commit_log_shows_that_a_stopped_node_was_not_upgraded(
         wait_until(lambda: read_logged_nodes(config)[2].algorithm_version == expected_version)
 
     cluster.kill(*cluster.nodes)
-    asyncio.run(write_previous_version(config))
+    asyncio.run(write_previous_version(config, min(recorded_version or PREVIOUS_VERSION, PREVIOUS_VERSION)))
     run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     delete_commit_logs(cluster)
     if recorded_version is None:
         options = ("--undo-revocations",)  # Keeps the backup's tokens.
     else:
         cluster.restart(*cluster.nodes)
-        if recorded_version == PREVIOUS_VERSION:
+        if recorded_version < NEWEST_ALGORITHM_VERSION:
             cluster.kill(*cluster.nodes)
-            asyncio.run(write_previous_version(config))
+            asyncio.run(write_previous_version(config, recorded_version))
             cluster.restart(*running_names)
         wait_for_recorded_version(recorded_version)
 
@@ -68,5 +70,5 @@ def test_only_a_commit_log_shows_that_a_stopped_node_was_not_upgraded(
                 federation.clients["member-00"]._send_update(update, False, None, {})
         manifest = federation.run_round().manifest
         assert manifest.algorithm_version == (recorded_version or NEWEST_ALGORITHM_VERSION)
-        assert bool(manifest.noise_variance) == (bool(options) and recorded_version == PREVIOUS_VERSION)
+        assert bool(manifest.noise_variance) == (bool(options) and recorded_version == NOISY_VERSION)
         wait_for_recorded_version(recorded_version)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from tests.stored_data.merge_cases import list_changed_cases
 from tests.support.cpu_targets import run_on_other_target
 
@@ -17,7 +18,13 @@ def extract_cases(algorithm_version, directory):
     return json.loads((directory / "cases.json").read_text())
 
 
-@pytest.mark.parametrize("algorithm_version", [3, 4])
+UNRELEASED = pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="Algorithm 5 is not pinned yet.")
+
+
+@pytest.mark.parametrize(
+    "algorithm_version",
+    [pytest.param(v, marks=[UNRELEASED] * (v == 5)) for v in range(3, NEWEST_ALGORITHM_VERSION + 1)],
+)
 def test_stored_merges_have_their_stored_digests(algorithm_version, tmp_path):
     cases = extract_cases(algorithm_version, tmp_path)
     assert {"mean_step", "refitted_classifier"} < cases["kronecker-shared"]["expected"].keys()

@@ -1,5 +1,7 @@
 """What a round's trainer gives the model before the training, and what it takes from it afterwards."""
 
+from typing import NamedTuple
+
 import numpy as np
 import pytest
 import torch
@@ -10,6 +12,7 @@ from fedmerge import Client, FedmergeError, read_model
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.importance.class_statistics import ClassStatistics
 from fedmerge.torch import Member, derive_spec
+from fedmerge.torch.member.optimizer_hooks import CorrectionSchedule, StepHooks
 from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
 from fedmerge.torch.model.state import copy_model_arrays
 from tests.torch.stream_training import (
@@ -17,6 +20,7 @@ from tests.torch.stream_training import (
     CLASS_NAMES,
     CatalogFederation,
     Stream,
+    TrainingProcess,
     create_model,
     train_batches,
 )
@@ -47,31 +51,55 @@ def test_untrained_layer_is_uploaded_without_the_round_momentum(create_federatio
     assert torch.equal(model[0].weight, start_weight)
 
 
+class Output(NamedTuple):
+    logits: torch.Tensor
+    loss: torch.Tensor
+
+
 class CosineClassifier(nn.Module):
-    def __init__(self):
+    def __init__(self, create_output):
         super().__init__()
         self.hidden, self.weight = nn.Linear(6, 12), nn.Parameter(torch.randn(4, 12))
+        self.create_output = create_output
 
     def forward(self, inputs, labels=None):
         features = functional.normalize(self.hidden(inputs).relu())
         logits = 16 * functional.linear(features, functional.normalize(self.weight))
-        return {"logits": logits} | (
-            {} if labels is None else {"loss": functional.cross_entropy(logits, labels)}
-        )
+        if labels is None:
+            return logits
+        self.loss = functional.cross_entropy(logits - functional.one_hot(labels, 4), labels)
+        return self.create_output(logits=logits, loss=self.loss)
 
 
+@pytest.mark.parametrize("create_output", [dict, Output])
 @pytest.mark.parametrize("ignored_label", [3, -100], ids=["retired", "unlabeled"])
-def test_loss_of_the_model_does_not_train_an_ignored_label_as_the_first_class(ignored_label):
-    model = CosineClassifier()
+def test_loss_of_the_model_does_not_train_an_ignored_label_as_the_first_class(ignored_label, create_output):
+    model = CosineClassifier(create_output)
     spec = derive_spec(model, CENTERS, class_names=CLASS_NAMES).replace_retired_classes(CLASS_NAMES[3:])
     create_trainer(model).start_round(StartingPoint(spec, 0, copy_model_arrays(model)))
-    inputs, labels = CENTERS[:3], torch.tensor([1, 2, ignored_label])
 
-    assert model(inputs, labels)["loss"] == 0  # This call shows that the model has a loss.
-    output = model(inputs, labels)
-    assert output["loss"].item() == pytest.approx(
-        functional.cross_entropy(output["logits"][:2], labels[:2]).item()
-    )
+    def compute_gradient(labels):
+        model(CENTERS[: len(labels)], torch.tensor(labels))
+        return torch.autograd.grad(model.loss, model.weight)[0]
+
+    labels = [1, 2, ignored_label, ignored_label]
+    assert not compute_gradient(labels).any()  # This call shows that the model has a loss.
+    assert compute_gradient(labels[:2]).any()
+    torch.testing.assert_close(compute_gradient(labels), compute_gradient(labels[:2]))
+    assert not compute_gradient(labels[2:]).any()
+
+
+def test_parameter_without_a_gradient_gets_no_drift_correction():
+    model = create_model()
+    start = copy_model_arrays(model)
+    hooks = StepHooks(model, None)
+    corrections = {name: np.ones_like(array) for name, array in start.items()}
+    hooks.schedule = CorrectionSchedule(corrections, dict.fromkeys(start, 1e-6))
+    hooks.attach_optimizer(optimizer := torch.optim.SGD(model.parameters(), 1e-6))
+    model[2](model[:2](CENTERS).detach()).sum().backward()
+    optimizer.step()
+    changes = {name: (array - start[name]).mean() for name, array in copy_model_arrays(model).items()}
+    assert (changes["0.weight"], changes["2.weight"]) == (0, pytest.approx(1, abs=1e-3))
 
 
 class ColumnClassifier(nn.Module):
@@ -124,7 +152,16 @@ def test_load_version_in_the_round_loop_uploads_the_training_first(create_federa
     for _ in member.iterate_rounds(round_count=1):
         with pytest.raises(FedmergeError, match="after the training"):
             member.load_version()
-        member.attach_optimizer(optimizer := torch.optim.AdamW(model.parameters()))
-        train_batches(member, model, optimizer, BATCHES)
+        train_batches(member, model, torch.optim.AdamW(model.parameters()), BATCHES)
         member.load_version()
     assert member.client.get_status().accepted_members == ("member-00",)
+
+
+def test_configuration_that_was_read_during_a_round_does_not_stop_the_next(create_federation, tmp_path):
+    federation = CatalogFederation(create_federation, tmp_path)
+    process = TrainingProcess(federation.paths[3], BATCHES).train_batches(BATCHES)
+    process.member.client.get_training_config()
+    process.finish_round()
+    federation.operator.change_training_config({"epochs": 2})
+    federation.run_round(range(3))
+    assert process.member.start_round().number == 1

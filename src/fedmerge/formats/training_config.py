@@ -27,7 +27,7 @@ _SECRET_PATTERN = re.compile(
     rb"""(?imx) -----BEGIN[ A-Z]*PRIVATE[ ]KEY-----
     | \b token ["']? [ \t]* = [ \t]* ["'] [\w.+/=~-]{6,} ["']
     | (token(_hash)? | secret | password | (api|access|secret)[_-]?key) ["']? [ \t]* [=:] [ \t]*
-      ( ["'] [\w.+/=~-]{16,} ["'] | [\w+/-]{0,12} [a-z0-9+/]{20} )"""
+      ["']? ( hf_[a-z]{30} | (?=[\w+/-]{0,30}[0-9]) [\w+/-]{0,12} [a-z0-9+/]{20} )"""
 )
 
 Config = dict[str, JsonValue]
@@ -152,7 +152,12 @@ def load_attachments(paths: Iterable[str | os.PathLike[str]]) -> dict[str, bytes
             raise InvalidInputError("invalid_attachment", f"The attachment {path} is not a regular file.")
     check_attachments((path.name, path.stat().st_size) for path in files)
     contents = {path.name: path.read_bytes() for path in files}
-    for name in (name for name, content in contents.items() if _SECRET_PATTERN.search(content)):
-        message = f"The attachment {name!r} holds credentials or a private key, which all members would get."
-        raise InvalidInputError("invalid_attachment", message)
+    for name, content in contents.items():
+        if match := _SECRET_PATTERN.search(content):
+            line_number = content.count(b"\n", 0, match.start()) + 1
+            raise InvalidInputError(
+                "invalid_attachment",
+                f"Line {line_number} of the attachment {name!r} holds credentials or a private key, which "
+                "all members would get.",
+            )
     return contents

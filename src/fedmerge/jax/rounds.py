@@ -103,20 +103,23 @@ class Round:
         """
         self._step_count = step_count = parse_integer("step_count", step_count, 1, 2**31 - 1)
 
-        def add_correction(updates: Tensors, step: Any, parameters: Any = None) -> tuple[Tensors, Any]:
+        def create_state(parameters: Tensors) -> Any:
+            return jnp.zeros((), jnp.int32), jax.tree.map(lambda _: jnp.zeros((), jnp.int32), parameters)
+
+        def add_correction(updates: Tensors, state: Any, parameters: Any = None) -> tuple[Tensors, Any]:
+            """A part waits for the parameter's next update, so a frozen parameter gets none."""
             if not isinstance(updates, dict) or not updates.keys() <= self.parameters.keys():
                 message = "The optimizer needs a dictionary with the names of Round.parameters."
                 raise InvalidInputError("invalid_argument", message)
-            fraction = (step < step_count) / step_count
-            # A parameter without an update is frozen.
-            return {
-                name: (update + fraction * jnp.any(update) * self._corrections.get(name, 0)).astype(
-                    update.dtype
-                )
-                for name, update in updates.items()
-            }, step + 1
+            step, part_counts, corrected = jnp.minimum(state[0] + 1, step_count), dict(state[1]), {}
+            for name, update in updates.items():
+                added_count = jnp.any(update) * (step - part_counts[name])
+                part_counts[name] += added_count
+                change = added_count / step_count * self._corrections.get(name, 0)
+                corrected[name] = (update + change).astype(update.dtype)
+            return corrected, (step, part_counts)
 
-        correction = optax.GradientTransformation(lambda _: jnp.zeros((), jnp.int32), add_correction)
+        correction = optax.GradientTransformation(create_state, add_correction)
         return optax.chain(optax.clip_by_global_norm(recipe.MAX_GRADIENT_NORM), optimizer, correction)
 
     def create_update(

@@ -179,6 +179,7 @@ class TrainingLifecycle:
         self, plan: RoundPlan, update: Update, drift: DriftState, trained_counts: Mapping[str, float]
     ) -> None:
         """Save the first update of ``plan``. It sends no request, unless another ``Member`` has saved one."""
+        pop_returned_revision(self._client.get_state_path("member.json"))  # It was this round's.
         record, training_id = self._state.read_record(), plan.training_id
         if (receipt := record.get_pending_receipt()) and self._client.get_upload(receipt).state != "rejected":
             raise _create_duplicate_error()

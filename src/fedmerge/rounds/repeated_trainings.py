@@ -30,6 +30,8 @@ async def find_counted_upload(
         status = await _find_accepted_upload(reader, federation, member, identifier)
         if status is not None and status.receipt is not None:
             return status
+        if status is not None and status.reason is not None and status.reason.code == "duplicate_update":
+            raise UploadRejectedError(status.reason.code, status.reason.message)  # The other copy counts.
     if origin.training is None:
         return None
     # A seeded program can repeat a rejected update's bytes in a new training, so only the id refuses.

@@ -343,7 +343,7 @@ class Member:
         if personalize or any(map(is_sharded_module, self._model.modules())):
             self._training.refuse_destroyed_group()
         if self._context.loop_timeout is not None and self._training.is_in_round:
-            if not ((schedule := self._trainer.hooks.schedule) and schedule.step_count):
+            if not self._training.has_trained_weights():
                 message = "load_version would end the round of iterate_rounds; call it after the training."
                 raise InvalidInputError("invalid_argument", message)
             self._finish_unattended_round()

@@ -1,11 +1,12 @@
 """Turns the member's labels into rows of the catalog for a ``forward`` that applies a margin to them."""
 
 import inspect
-from collections.abc import MutableMapping
+from dataclasses import is_dataclass
 from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from fedmerge.errors import InvalidInputError
 from fedmerge.torch.data.batches import LABEL_KEYS
@@ -14,14 +15,12 @@ from fedmerge.torch.model.inference import Arguments
 from fedmerge.torch.model.margins import is_placeholder
 from fedmerge.torch.model.state import unwrap_model
 
-_IGNORE_INDEX = -100  # The default of PyTorch's losses.
-
 
 class LabelHook:
     """The forward hooks for the parameter ``name``, which has ``index`` in the signature.
 
-    A margin needs a valid row for an ignored label, which the caller's loss ignores. A model that returns
-    its own loss gets a negative label instead, from its second call on.
+    A margin needs a valid row for an ignored label, which ``compute_loss`` ignores. A model's own loss would
+    train that row, so once it has returned one, other samples of a training batch replace the ignored ones.
     """
 
     def __init__(self, mapping: ClassMapping, index: int, name: str) -> None:
@@ -30,38 +29,30 @@ class LabelHook:
         self._returns_loss = False
         self._has_substitutes: Tensor | None = None
 
-    def __call__(self, _module: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Arguments | None:
+    def __call__(self, module: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Arguments | None:
         labels = args[self._index] if self._index < len(args) else kwargs.get(self._name)
         self._has_substitutes = None
         if not isinstance(labels, Tensor) or is_placeholder(labels):
             return None
         self._last_labels = labels
         rows = self._mapping.map_labels(labels)
-        if rows.ndim > 1 and rows.shape[1] > 1:
-            rows = rows.clamp(min=0)  # An ignored soft label has no target.
-        elif self._returns_loss:
-            rows = rows.masked_fill((rows < 0) & (labels >= 0), _IGNORE_INDEX)
-        else:
-            rows, self._has_substitutes = rows.clamp(min=0), (rows < 0).any()
+        if module.training and rows.ndim and rows.numel() == len(rows):  # A soft label needs no substitute.
+            if self._returns_loss and bool((is_ignored := rows.flatten() < 0).any()):
+                args, kwargs, rows = _replace_samples((args, kwargs, rows), is_ignored)
+            self._has_substitutes = (rows < 0).any()
+        rows = rows.clamp(min=0)
         if self._index < len(args):
             return (*args[: self._index], rows, *args[self._index + 1 :]), kwargs
         return args, kwargs | {self._name: rows}
 
-    def cancel_wrong_loss(self, _module: nn.Module, _args: object, output: Any) -> Any:
+    def cancel_wrong_loss(self, _module: nn.Module, _args: object, output: Any) -> None:
         """Give a loss of the model no gradient if it took an ignored label for row 0."""
-        if self._has_substitutes is None:
-            return output
-        if isinstance(output, MutableMapping):
-            loss = output.get("loss")
-        else:
-            loss = output[0] if type(output) in (tuple, list) and output else output
-        if not (isinstance(loss, Tensor) and loss.ndim == 0):
-            return output
-        self._returns_loss, loss = True, loss * ~self._has_substitutes.to(loss.device)
-        if isinstance(output, MutableMapping):
-            output["loss"] = loss
-            return output
-        return loss if isinstance(output, Tensor) else type(output)([loss, *output[1:]])
+        if (has_substitutes := self._has_substitutes) is None:
+            return
+        for value in tree_leaves(vars(output) if is_dataclass(output) else output):
+            if isinstance(value, Tensor) and value.ndim == 0 and value.grad_fn is not None:
+                self._returns_loss = True
+                value.register_hook(lambda gradient: gradient * ~has_substitutes.to(gradient.device))
 
     def refuse_mapped_labels(self, labels: Tensor, rows: Tensor) -> None:
         """Raise if the model's last call got ``rows`` instead of ``labels``, so they were mapped twice."""
@@ -72,6 +63,18 @@ class LabelHook:
                 f"The model's argument {self._name!r} holds rows of the catalog; pass it the labels that "
                 "compute_loss gets. Member converts them.",
             )
+
+
+def _replace_samples(arguments: Any, is_ignored: Tensor) -> Any:
+    """Return ``arguments`` with a copy of another sample for each ignored one, if the batch has any other."""
+    indices = torch.arange(len(is_ignored), device=is_ignored.device)
+    if len(kept := indices[~is_ignored]):
+        indices = torch.where(is_ignored, kept[is_ignored.cumsum(0) % len(kept)], indices)
+
+    def select_samples(tensor: Tensor) -> Tensor:
+        return tensor[indices.to(tensor.device)] if tensor.shape[:1] == indices.shape else tensor
+
+    return tree_map_only(Tensor, select_samples, arguments)
 
 
 def add_label_hook(model: nn.Module, mapping: ClassMapping) -> LabelHook | None:

@@ -52,6 +52,7 @@ class CorrectionSchedule:
             {name: array for name, array in corrections.items() if expected_rate_sums[name]}
         )
         self._rounding_errors = WeakIdKeyDictionary()
+        self._trained_names: set[str | None] = set()  # Empty if the optimizer deletes its gradients.
         self.rate_sums: dict[str, float] = {}
         self.step_counts: Counter[str] = Counter()
         self.history = StepHistory()
@@ -71,6 +72,7 @@ class CorrectionSchedule:
         self, optimizer: Optimizer, names: Mapping[Tensor, str | None], copies: WeightCopies
     ) -> None:
         """Add one step's part. ``names`` has the name of each optimized parameter, if the model holds it."""
+        self._trained_names.update(names[p] for p in list_parameters(optimizer) if p.grad is not None)
         names_by_fraction: dict[float, dict[Tensor, str]] = defaultdict(dict)
         for group in optimizer.param_groups:
             rate = 1.0 if group.get("lr") is None else float(group["lr"])
@@ -79,7 +81,9 @@ class CorrectionSchedule:
                     applied_fraction = self.get_applied_fraction(name)
                     self.rate_sums[name] = self.rate_sums.get(name, 0.0) + rate
                     self.step_counts[name] += rate > 0
-                    if fraction := self.get_applied_fraction(name) - applied_fraction:
+                    # The merge would count the correction of an untrained parameter as the member's change.
+                    fraction = self.get_applied_fraction(name) - applied_fraction
+                    if fraction and (name in self._trained_names or not self._trained_names):
                         names_by_fraction[fraction][parameter] = name
         copied_tensors = copies.find_tensors(optimizer) if names_by_fraction else {}
         for fraction, corrected_names in names_by_fraction.items():

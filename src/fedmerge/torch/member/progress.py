@@ -74,6 +74,11 @@ class ProgressTracker:
             schedule.rate_sums = dict(progress.rate_sums)
             schedule.step_counts = Counter(progress.step_counts)
 
+    def has_trained_weights(self) -> bool:
+        return self._ranks.run_on_first_rank(
+            partial(self._starting_weights.has_changed, _UNCHANGED_TOLERANCE)
+        )
+
     def check_checkpoint(self, checkpoint: RoundProgress | None) -> None:
         """Require that the model's weights and the optimizer's progress belong together and to this round."""
         progress, weights = checkpoint or RoundProgress(base=self.base_name), self._starting_weights

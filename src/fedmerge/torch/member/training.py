@@ -347,6 +347,9 @@ class LocalTraining:
 
         return create_update
 
+    def has_trained_weights(self) -> bool:
+        return self._round is not None and self._round.progress.has_trained_weights()
+
     def complete_round(self) -> None:
         """Discard the round's samples, once its update exists."""
         if self._round is not None:
