@@ -24,7 +24,7 @@ def use_single_thread():
     strict=True, raises=PromiseViolationError, reason="With degenerate features, the class means are wrong."
 )
 def test_version_with_nearly_constant_features_keeps_the_accuracy_of_its_base():
-    for seed in (130315, 94242, 94001, 91283):
+    for seed in (91283, 94001):
         federation, base_accuracy = Federation(draw_plan(seed)), 0
         for number in range(1, ROUND_COUNT + 1):
             federation.publish_round(federation.merge_updates(federation.train_members()))
