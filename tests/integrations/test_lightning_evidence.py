@@ -304,3 +304,28 @@ def test_pruning_rewinds_to_the_version(federation, tmp_path):
         assert torch.equal(weight, create_model(4).state_dict()[name] * (weight != 0))
     loaded = Module.load_from_checkpoint(trainer.checkpoint_callback.best_model_path)
     torch.testing.assert_close(loaded.network(IMAGES), module.network(IMAGES))
+
+
+def test_callback_of_the_script_may_have_the_name_of_a_built_in_one(federation, tmp_path):
+    trainer, callback = create_trainer(
+        tmp_path, federation.paths[0], type("EarlyStopping", (lightning.Callback,), {})()
+    )
+    trainer.fit(Module(), LOADER)
+    assert callback.receipt.round == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each job starts the stream's epoch again.")
+def test_epoch_of_a_stream_that_exceeds_the_time_limit_is_uploaded_by_a_later_job(federation, tmp_path):
+    class Stream(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return iter(LOADER)
+
+    def run_script():
+        last = callbacks.ModelCheckpoint(tmp_path / "checkpoints", save_last=True)
+        trainer, callback = create_trainer(
+            tmp_path, federation.paths[0], last, StepTimer({"hours": 2}), max_epochs=1
+        )
+        trainer.fit(Module(), torch.utils.data.DataLoader(Stream(), batch_size=None), ckpt_path="last")
+        return callback.receipt
+
+    assert any(run_script() for _ in range(3))

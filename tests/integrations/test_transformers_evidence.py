@@ -1,5 +1,6 @@
 """Which weights a ``Trainer`` script means, in which class order, and whether its training has finished."""
 
+import copy
 import os
 
 import peft
@@ -24,6 +25,7 @@ from tests.integrations.scripts import (
     assert_same_weights,
 )
 from tests.integrations.test_transformers import (
+    DATASET,
     Interrupter,
     add_member,
     create_lora_model,
@@ -225,3 +227,51 @@ def test_second_round_keeps_the_baseline_and_ignores_the_first_rounds_best_check
     assert not torch.equal(trainer.model.classifier.weight, first_weight)
     first_score, second_score = (item["own_score"] for item in metrics if "own_score" in item)
     assert first_score == second_score
+
+
+def test_export_after_a_loop_over_rounds_has_the_rows_of_the_catalog(federation, tmp_path):
+    trainer = create_trainer(tmp_path, create_model(4))
+    member = fedmerge.torch.Member(
+        federation.paths[0], trainer.model, trainer.get_train_dataloader(), class_names=ALL_NAMES
+    )
+    for _ in member.iterate_rounds(round_count=1):
+        trainer.add_callback(MemberCallback(trainer, member))
+        trainer.train()
+    member.export_model(tmp_path / "store", 0)
+    exported = transformers.ViTForImageClassification.from_pretrained(tmp_path / "store")
+    published = fedmerge.read_model(member.client.download_model(0))
+    assert torch.equal(exported.classifier.weight, torch.tensor(published["classifier.weight"]))
+
+
+def test_stop_while_a_resumed_job_skips_its_stream_uploads_nothing(federation, tmp_path):
+    class Stream(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return (DATASET[index] for index in range(len(DATASET)))
+
+    class Stopper(transformers.TrainerCallback):
+        def on_epoch_end(self, args, state, control, **_):
+            control.should_training_stop = state.global_step >= 5
+
+    for _ in range(2):  # The second job skips five batches, and an epoch has four.
+        trainer = create_trainer(tmp_path, callbacks=[Stopper])
+        trainer.train_dataset = Stream()
+        callback = add_member(trainer, federation.paths[0])
+        trainer.train(resume_from_checkpoint=True)
+        assert callback.receipt is None
+    assert trainer.state.global_step == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only Trainer's own model converts its rows.")
+def test_copy_of_the_model_that_a_callback_saves_follows_the_labels(federation, tmp_path):
+    class Saver(transformers.TrainerCallback):
+        def __init__(self, model):
+            self.average = copy.deepcopy(model)
+
+        def on_train_end(self, *_, **__):
+            self.average.save_pretrained(tmp_path / "average")
+
+    trainer = create_trainer(tmp_path, model := create_model(4), callbacks=[saver := Saver(model)])
+    trainer.add_callback(MemberCallback(trainer, federation.paths[0], class_names=ALL_NAMES))
+    trainer.train()
+    saved = load_file(tmp_path / "average" / "model.safetensors")["classifier.weight"]
+    assert torch.equal(saved, saver.average.classifier.weight)

@@ -100,6 +100,23 @@ def test_classifier_without_a_bias_never_predicts_a_retired_class():
     assert list_predicted_rows(model) == set(range(8)) - set(RETIRED_ROWS)
 
 
+def test_training_of_a_class_that_was_added_again_counts_without_a_bias():
+    document = SPEC.model_dump()
+    document["tensors"], document["layers"][-1]["bias"] = document["tensors"][:-1], None
+    spec = ModelSpec.model_validate(document)
+    base = merge_model(spec.replace_retired_classes(RETIRED_NAMES), create_base(spec))
+    trained = dict(base)
+    trained[WEIGHT] = trained[WEIGHT] + np.float32(0.3) * (np.arange(8) == RETIRED_ROWS[0])[:, None]
+    updates = [
+        create_trained_update(
+            seed, base=trained, template=create_named_update(spec, CATALOG, seed, "diagonal")
+        )
+        for seed in range(4)
+    ]
+    merged = merge_updates(spec, updates, base_model=base, thread_count=1).tensors
+    assert (merged[WEIGHT] - base[WEIGHT])[RETIRED_ROWS[0]].mean() > 0.25
+
+
 def test_released_algorithm_refuses_retired_classes():
     spec, base = SPEC.replace_retired_classes(RETIRED_NAMES), create_base()
     with pytest.raises(InvalidInputError, match="takes no retired_class_names"):

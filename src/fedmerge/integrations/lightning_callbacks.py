@@ -20,8 +20,11 @@ _PROGRESS_ATTRIBUTES = {
 
 def list_callbacks(trainer: Any, class_name: str) -> list[Any]:
     """Each of Lightning's two packages has its own class of that name."""
+    names = {(package, class_name) for package in ("lightning", "pytorch_lightning")}
     return [
-        item for item in trainer.callbacks if any(base.__name__ == class_name for base in type(item).__mro__)
+        item
+        for item in trainer.callbacks
+        if any((base.__module__.partition(".")[0], base.__name__) in names for base in type(item).__mro__)
     ]
 
 

@@ -64,6 +64,7 @@ class MemberCallback(TrainerCallback):
         self._round.is_marked_finished = True
 
     def on_train_begin(self, *_: Any, **arguments: Any) -> None:
+        self._has_epoch = False
         self._round.attach_optimizers([arguments["optimizer"]])
         self._select_evaluation_weights()  # A resumed round may have no epoch left.
 
@@ -79,7 +80,8 @@ class MemberCallback(TrainerCallback):
         self._round.check_first_step()
 
     def on_epoch_begin(self, *_: Any, **__: Any) -> None:
-        self._is_data_exhausted = True
+        """A resumed training can spend its first epoch on skipping batches."""
+        self._is_data_exhausted, self._has_epoch = self._has_epoch, True
 
     def on_step_begin(self, *_: Any, **__: Any) -> None:
         self._is_data_exhausted = False

@@ -31,9 +31,8 @@ from fedmerge.formats.update import Update
 from fedmerge.member.drift import DriftState
 from fedmerge.member.recipe import LARGE_DISCOUNT
 from fedmerge.member.state import MemberRecord, MemberState, UnfinishedRound
-from fedmerge.protocol.messages import ALREADY_REJECTED_CODE, Receipt, Training
+from fedmerge.protocol.messages import ALREADY_REJECTED_CODE, MAX_BASE_AGE_SECONDS, Receipt, Training
 from fedmerge.protocol.operator_messages import VersionOverview
-from fedmerge.rounds.lifecycle import MAX_BASE_AGE_SECONDS
 
 logger = logging.getLogger("fedmerge")
 

@@ -32,7 +32,8 @@ def build_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         rules = replace(rules, parameters=adapt_to_drift_correction(plan, rules.parameters))
     else:
         rules = replace(rules, parameters=rules.parameters.adapt_to_missing_base())
-    graph = restore_retired_rows(plan, relay_weight_prefixes(plan, build_guarded_graph(plan, rules)))
+    graph = relay_weight_prefixes(plan, build_guarded_graph(plan, rules))
+    graph = restore_retired_rows(plan, graph, rules.keeps_trained_rows)
     # A fitted classifier also covers the classes that no input holds.
     graph = apply_catalog(plan, graph, fill_absent_rows=not has_fitted_classifier(plan))
     return resolve_omissions(plan, relay_class_vectors(plan, retire_output_rows(plan.spec, graph)))

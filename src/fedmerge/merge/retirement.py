@@ -39,8 +39,12 @@ BIAS_OFFSET = -16.0
 _MEANS_KEY = "retirement/means"
 
 
-def restore_retired_rows(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
-    """Return ``graph``, whose tasks read in catalog order, for bases with retired classes."""
+def restore_retired_rows(plan: MergePlan, graph: TaskGraph, keeps_trained_rows: bool) -> TaskGraph:
+    """Return ``graph``, whose tasks read in catalog order, for bases with retired classes.
+
+    A classifier without a bias has no row to restore. With ``keeps_trained_rows``, an input's own row then
+    counts for a class that is active again.
+    """
     if not plan.retirement_masks:
         return graph
     keys = tuple(WEIGHT_PREFIX + name for name in plan.spec.class_tensor_names)
@@ -52,7 +56,10 @@ def restore_retired_rows(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
         # In alignment, a base's rows would favour the identity.
         if get_read_keys(task.reads).intersection(keys) and not is_alignment_task(task)
     )
-    graph = apply_view(graph, tasks, partial(_RestoringReader, plan=plan, keys=keys))
+    keeps_rows = keeps_trained_rows and not plan.spec.layers_by_name[str(plan.spec.classifier)].bias
+    graph = apply_view(
+        graph, tasks, partial(_RestoringReader, plan=plan, keys=keys, keeps_active_rows=keeps_rows)
+    )
     return replace(graph, tasks={**sum_tasks, means.key: means, **graph.tasks})
 
 
@@ -151,15 +158,18 @@ class _RestoringReader(ContextView):
 
     plan: MergePlan
     keys: tuple[str, ...]
+    keeps_active_rows: bool
 
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         array = self.context.read_tensor(input_index, key, rows)
         base_index = input_index if input_index < 0 else self.plan.get_base_index(input_index)
         if key not in self.keys or base_index is None or base_index not in self.plan.retirement_masks:
             return array
-        mask = self.plan.retirement_masks[base_index]
+        retired_rows = np.flatnonzero(self.plan.retirement_masks[base_index])
+        if self.keeps_active_rows and input_index >= 0:
+            retired_rows = retired_rows[np.isin(retired_rows, self.plan.spec.retired_rows)]
         classes = select_rows(np.arange(self.plan.spec.class_count), rows)
-        if not (is_retired := np.isin(classes, np.flatnonzero(mask))).any():
+        if not (is_retired := np.isin(classes, retired_rows)).any():
             return array
         array, mean = array.copy(), self.get_result(_MEANS_KEY)[f"{base_index}/{key}"]
         retired = self.context.read_tensor(base_index, key, classes[is_retired]).astype(np.float64)

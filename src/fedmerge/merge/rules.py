@@ -19,6 +19,7 @@ class MergeRules:
     classifier_parameters: ClassifierParameters = field(default_factory=ClassifierParameters)
     outlier_parameters: OutlierParameters = field(default_factory=OutlierParameters)
     reference_parameters: ReferenceParameters = field(default_factory=ReferenceParameters)
+    keeps_trained_rows: bool = True
 
     def withhold_buffers(self, inputs: AlignedInputs, names: Sequence[str]) -> AlignedInputs:
         return withhold_rare_buffers(inputs, names)

@@ -12,6 +12,7 @@ from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.statements import SignedStatement
 
 MAX_WAIT_SECONDS = 60.0
+MAX_BASE_AGE_SECONDS = 7 * 86400
 MAX_SMALL_UPDATE_BYTES = 4 * 2**20
 """A smaller update has about one chunk, so one request loses nothing that could resume."""
 

@@ -14,6 +14,7 @@ from datetime import UTC, datetime
 from fedmerge.errors import ConflictError, InvalidInputError, UploadRejectedError
 from fedmerge.formats.manifest import Manifest, ManifestRejection
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
+from fedmerge.protocol.messages import MAX_BASE_AGE_SECONDS
 from fedmerge.protocol.operator_messages import MAX_MEMBER_COUNT
 from fedmerge.rounds.member_roster import NameReuse
 from fedmerge.rounds.records import Federation, Participation, Round
@@ -22,8 +23,6 @@ from fedmerge.system import MAX_CLOCK_SKEW_SECONDS
 
 # Two events can be timed by different clocks. The margin keeps them 7 real days apart in the worst case.
 LIMIT_WINDOW_SECONDS = 7 * 86400 + MAX_CLOCK_SKEW_SECONDS
-
-MAX_BASE_AGE_SECONDS = 7 * 86400
 
 
 def get_earliest_time(event_times: Sequence[float], limit: int) -> float:

@@ -63,8 +63,9 @@ def _save_pretrained(root: Any, directory: Path) -> dict[str, Any]:
         )
     with tempfile.TemporaryDirectory(dir=directory) as saved_directory:
         # save_pretrained converts from the modules' own names, which unwrap_model may have hidden.
-        root.save_pretrained(
-            saved_directory, state_dict=type(root).state_dict(root), max_shard_size=sys.maxsize
+        # The instance's own method can be a callback's, which would write the rows of the member's labels.
+        type(root).save_pretrained(
+            root, saved_directory, state_dict=type(root).state_dict(root), max_shard_size=sys.maxsize
         )
         config: dict[str, Any] = json.loads(Path(saved_directory, MODEL_CONFIG_NAME).read_bytes())
         for path in Path(saved_directory).iterdir():

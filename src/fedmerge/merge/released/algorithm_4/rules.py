@@ -36,6 +36,7 @@ class Algorithm4Rules(MergeRules):
     parameters: AveragingParameters = _AVERAGING_PARAMETERS
     outlier_parameters: OutlierParameters = _OUTLIER_PARAMETERS
     reference_parameters: ReferenceParameters = _REFERENCE_PARAMETERS
+    keeps_trained_rows: bool = False
 
     def withhold_buffers(self, inputs: AlignedInputs, names: Sequence[str]) -> AlignedInputs:
         return inputs
