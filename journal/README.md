@@ -31,6 +31,8 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Class names and catalog growth](design/catalog.md)
 - [Retired classes and class files](design/retired-classes.md)
 - [Publishing the refitted classifier](design/side-outputs.md)
+- [Checking the predicted features](design/checked-features.md)
+- [Keeping the base's rows, and recording the learned classes](design/learned-classes.md)
 
 ## Faulty updates
 
@@ -77,6 +79,8 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [The merge as a Flower strategy](design/flower-strategy.md)
 - [Colour jitter for every member](design/camera-augmentation.md)
 - [What local training can do about the gap on images](design/local-training.md)
+- [The class order in what a script saves and loads](design/callback-class-order.md)
+- [A training's identity and life cycle](design/training-identity.md)
 
 ## Rounds and versions
 
@@ -101,6 +105,9 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [History pages, and what grows in memory](design/history-pages.md)
 - [The off-site archive](design/archive.md)
 - [Chunks of a backup](design/backup-holds.md)
+- [A recovery proves its ancestry](design/recovery-ancestry.md)
+- [Which objects a federation needs](design/required-objects.md)
+- [Nothing is deleted because the metadata does not know it](design/unknown-data-stays.md)
 
 ## Metadata and recovery
 
