@@ -329,3 +329,14 @@ def test_epoch_of_a_stream_that_exceeds_the_time_limit_is_uploaded_by_a_later_jo
         return callback.receipt
 
     assert any(run_script() for _ in range(3))
+
+
+def test_reused_timer_gives_each_round_its_whole_time(federation, tmp_path):
+    timer, step_counts = StepTimer({"hours": 7}), []
+    for _ in range(2):
+        if step_counts:
+            federation.publish_round()
+        trainer, _ = create_trainer(tmp_path, federation.paths[0], timer, max_epochs=None)
+        trainer.fit(module := Module(), LOADER)
+        step_counts.append(module.step_count)
+    assert step_counts == [7, 7]

@@ -10,6 +10,7 @@ _PROGRESS_ATTRIBUTES = {
         "_last_global_step_saved",
     ),
     "EarlyStopping": ("wait_count", "best_score", "stopped_epoch"),
+    "Timer": ("_start_time", "_end_time", "_offset"),
     "WeightAveraging": ("_latest_update_step", "_latest_update_epoch"),
     "StochasticWeightAveraging": (
         *("n_averaged", "_init_n_averaged", "_initialized", "_latest_update_epoch"),
