@@ -5,8 +5,8 @@
 
 | State | Count |
 | --- | --- |
-| Open, with a strict `xfail` test | 55 |
-| Open, without a test | 12 |
+| Open, with a strict `xfail` test | 57 |
+| Open, without a test | 13 |
 | Limits | 26 |
 
 ## Open bugs
@@ -62,7 +62,7 @@
 | Added classes erase old ones in a small ArcFace network | No test. It takes seed 60020 of `tests.scenario`, which was not run on algorithm 5. |
 | A trained backbone forgets absent classes | `tests/torch/test_partial_rounds.py::test_ten_rounds_of_a_trained_backbone_keep_the_absent_classes_of_a_cosine_head` |
 | An absent member's small classes lose over 5 points | `tests/properties/test_absent_members.py::test_exclusive_classes_lose_at_most_five_points_on_average_in_three_absences` |
-| A restored class's first training is discarded | `tests/known_issues/test_averaged_heads.py::test_training_of_a_restored_class_enters_its_first_version` |
+| With a bias, a restored class's first training is discarded | `tests/known_issues/test_averaged_heads.py::test_training_of_a_restored_class_enters_its_first_version` |
 | A frozen cosine head predicts a retired class | `tests/known_issues/test_catalog_changes.py::test_frozen_cosine_head_predicts_no_retired_class` |
 | An averaged head loses an absent member's classes | `tests/known_issues/test_averaged_heads.py::test_exclusive_classes_under_a_batch_norm_of_the_logits_lose_at_most_five_points_in_an_absence` |
 
@@ -99,13 +99,16 @@
 | A title becomes a class | `tests/known_issues/test_ambiguous_inputs.py::test_title_without_a_known_word_is_refused` |
 | Personalisation overfits augmented copies | `tests/known_issues/test_ambiguous_inputs.py::test_strongly_augmented_copies_of_held_out_samples_are_not_fitted` |
 
-### Files that a member's script saves or loads
+### Checkpoints and exports of a member's script
 
 | Bug | Test |
 | --- | --- |
 | `start_round` overwrites a loaded checkpoint | `tests/known_issues/test_lost_data.py::test_checkpoint_that_is_loaded_before_start_round_is_not_overwritten_silently` |
 | An average of Lightning checkpoints has the wrong class order | `tests/integrations/test_lightning_evidence.py::test_average_of_checkpoints_is_uploaded_under_the_right_names` |
 | A script's own `state_dict` has the catalog's rows | `tests/integrations/test_lightning_evidence.py::test_state_dictionary_that_the_script_saves_itself_follows_its_labels` |
+| `save_pretrained` in a round has the catalog's rows | `tests/integrations/test_transformers_evidence.py::test_copy_of_the_model_that_a_callback_saves_follows_the_labels` |
+| A stream's epoch that exceeds `max_time` is never uploaded | `tests/integrations/test_lightning_evidence.py::test_epoch_of_a_stream_that_exceeds_the_time_limit_is_uploaded_by_a_later_job` |
+| A rejected training of SDK 0.4.0 is uploaded again | No test. It needs two releases. |
 | An export is not replaced atomically | `tests/torch/test_deployed_model.py::test_interrupted_export_leaves_a_complete_export` |
 
 ### Resources that no limit counts
@@ -186,9 +189,11 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A callback uploaded other weights than the script had trained](callback-uploaded-other-weights.md)
 - [A callback uploaded an unfinished training, or lost a finished one](callback-uploaded-unfinished-training.md)
 - [A restart undid `set-zones --clear`](cleared-zones-return.md)
+- [Reading the configuration during a round stopped the next one](configuration-read-during-a-round.md)
 - [A node of an earlier release started on data that it damages](earlier-release-damages-newer-data.md)
 - [A token's lifetime differed from what the operator typed](expiry-differs-from-the-command.md)
 - [Stores' libraries misread the export](export-misread-by-transformers.md)
+- [Four faults of the callbacks' new rules](faults-of-the-callbacks-new-evidence.md)
 - [Features were accepted during an upgrade](feature-checks-read-cached-nodes.md)
 - [`MergeStrategy` ignored the reference inputs of a large backbone](flower-ignores-reference-inputs.md)
 - [A recovery took a higher epoch for a later state, and any log for proof](higher-epoch-taken-for-later-state.md)
@@ -220,6 +225,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A restart sent a rejected training again](restart-undoes-rejection.md)
 - [A restore discarded intact models, and made lost ones unrepairable](restore-discards-models.md)
 - [After a restore, retention deleted the deployed version](restore-exposes-best-version-to-retention.md)
+- [The training of a class that was added again was discarded](restored-class-training-discarded.md)
 - [Retention blocked a continued round](retention-blocks-continued-round.md)
 - [A round erased the classes that it had no samples of](rounds-erase-classes-without-samples.md)
 - [A proxy's error or a restore discarded a saved update](saved-update-discarded.md)
