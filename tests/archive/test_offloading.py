@@ -1,12 +1,14 @@
 """With an archive, retention moves inputs and versions there, and they still download and replay."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
 from fedmerge import Client
 from fedmerge.errors import ConflictError
+from fedmerge.storage.settings import StorageSettings
 from tests.archive.support import (
     create_arguments,
     destroy_all_disks,
@@ -20,6 +22,7 @@ from tests.end_to_end.test_retention import FINE_TUNING, run_fine_tuning_round
 from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.federations import start_federation
 from tests.support.restores import (
+    delete_commit_logs,
     restore_backup,
     run_cluster_command,
 )
@@ -174,6 +177,25 @@ def test_backup_keeps_its_chunks_on_the_nodes_and_a_lost_archive_can_be_abandone
         lambda: "inputs_pruned" in [entry.action for entry in federation.operator.list_audit_entries()]
     )
     assert federation.run_round().number == 3
+
+
+def test_restore_of_an_older_backup_keeps_the_recalled_objects(directory_url, start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path)
+    run_archive_command(cluster, "configure", directory_url)
+    for _ in range(2):
+        federation.run_round()
+    change_retention(federation, 1, "all")
+    wait_for_object_count(cluster, 4)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    run_cluster_command(cluster, "finish-backup", tmp_path / "backup")
+    change_retention(federation, "all", "all")
+    wait_for_object_count(cluster, 6)
+
+    delete_commit_logs(cluster)
+    restore_backup(cluster, tmp_path / "backup")
+    time.sleep(3 * StorageSettings.maintenance_interval_seconds)  # Nodes would release the objects now.
+    assert len(list_stored_ids(cluster)) == 6
 
 
 def test_archive_moves_only_to_a_copy_with_every_offloaded_chunk(directory_url, start_cluster, tmp_path):

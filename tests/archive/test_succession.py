@@ -104,6 +104,32 @@ def test_real_cluster_takes_the_archive_back_from_a_trial_restore(directory_url,
     run_archive_command(cluster, "verify")
 
 
+def test_logs_of_a_trial_restore_do_not_hide_the_later_archive(directory_url, start_cluster, tmp_path):
+    def replace_disks(saved_name, loaded_name):
+        cluster.kill(*cluster.nodes)
+        cluster.data_directory.rename(tmp_path / saved_name)
+        (tmp_path / loaded_name).rename(cluster.data_directory)
+
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3)
+    run_archive_command(cluster, "configure", directory_url)
+    wait_until_archived(cluster)
+    cluster.kill(*cluster.nodes)
+    shutil.copytree(cluster.data_directory, tmp_path / "trial")
+    replace_disks("real", "trial")
+    destroy_all_disks(cluster)
+    restore_backup(cluster, "--from-archive", directory_url)
+    federation.operator.confirm_members()
+    replace_disks("trial", "real")
+    cluster.restart(*cluster.nodes)
+    federation.run_round()
+    wait_until_archived(cluster)
+
+    replace_disks("real", "trial")
+    report = restore_backup(cluster)
+    assert (report["is_complete"], report["has_later_archive"]) == (False, True)
+
+
 def test_nodes_keep_what_an_outdated_backup_lacks_until_the_members_are_confirmed(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     federation, other = start_federation(cluster, tmp_path, 3), start_federation(cluster, tmp_path, 3)
@@ -124,6 +150,26 @@ def test_nodes_keep_what_an_outdated_backup_lacks_until_the_members_are_confirme
     operator.confirm_members()
     wait_until(lambda: operator.list_deletions()[0].state == "complete", "the deletion")
     wait_until(lambda: not list_stored_ids(cluster), "the cancelled round's upload to be deleted")
+
+
+def test_pending_erasure_deletes_unattributed_objects_after_a_second_recovery(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 4, quorum=3)
+    operator = federation.operator
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    run_cluster_command(cluster, "finish-backup", tmp_path / "backup")
+    erased_id = federation.clients["member-03"].upload(federation.create_update(0)).upload_id
+    delete_commit_logs(cluster)
+    restore_backup(cluster, tmp_path / "backup")
+    operator.remove_member("member-03")
+    operator.erase_member("member-03", confirm="member-03", wait_seconds=0)
+    wait_until(lambda: operator.list_deletions()[0].state == "collecting", "the purge")
+
+    assert restore_backup(cluster)["is_complete"]
+    assert erased_id in list_stored_ids(cluster)
+    operator.confirm_members()
+    wait_until(lambda: operator.list_deletions()[0].state == "complete", "the erasure")
+    assert erased_id not in list_stored_ids(cluster)
 
 
 def test_lost_upload_of_the_cancelled_round_leaves_a_suspended_cluster_healthy(start_cluster, tmp_path):

@@ -159,6 +159,39 @@ def test_restore_onto_older_disks_keeps_catalogs_and_takes_back_lost_models(star
     assert_specs_are_served(cluster, large, specs)
 
 
+def test_complete_restore_onto_older_disks_declares_every_loss(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    rolled_back, uploading, expired = (
+        start_federation(cluster, tmp_path, 3, max_rounds_per_week=100) for _ in range(3)
+    )
+    uploading.run_round()
+    rolled_back.run_round()
+    back_up_disks(cluster, tmp_path)
+    rolled_back.run_round()
+    rolled_back.operator.roll_back(1, round_number=3)
+    expired.operator.approve_version(expired.run_round())
+    clients, updates = list(uploading.clients.values()), [uploading.create_update(i) for i in range(3)]
+    receipt = clients[0].upload(updates[0])
+    for name in cluster.nodes:
+        cluster.restore_disk(name, tmp_path / name)
+
+    losses = {item["federation"]: item for item in restore_backup(cluster)["federations"]}
+    fields = ("last_kept_version", "last_known_version", "restored_version", "best_version")
+    assert [losses[expired.name][field] for field in fields] == [None, 1, None, None]
+    expired.operator.delete_federation(confirm=expired.name, wait_seconds=DEFAULT_TIMEOUT_SECONDS)
+
+    run_operator_command(cluster, "cluster", "nodes", "--wait")
+    with pytest.raises(ConflictError, match="from-file"):
+        rolled_back.operator.roll_back(2, round_number=4)
+    with pytest.raises(ConflictError, match="from-file"):
+        rolled_back.operator.approve_version(2)
+
+    assert losses[uploading.name]["first_lost_round"] == 2
+    assert clients[0].get_upload(receipt).reason.code == "input_lost"
+    receipts = [client.upload(update) for client, update in zip(clients, updates, strict=True)]
+    assert len(clients[0].wait_for_version(receipts[0], DEFAULT_TIMEOUT_SECONDS).manifest.inputs) == 3
+
+
 def test_copy_restores_a_model_without_a_record_and_the_tensors_that_others_share(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     federation = start_federation(cluster, tmp_path, spec=FINE_TUNING.spec, max_rounds_per_week=100)

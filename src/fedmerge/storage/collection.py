@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 
+from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore
 from fedmerge.storage.chunk_store import ChunkStore
@@ -73,6 +74,9 @@ class GarbageCollector:
         """Unlike a deletion, this allows the writes that follow a recall, which changes the record."""
         if not (offloaded := self._object_index.offloaded.copy()):
             return
+        archive = await self._store.get(ARCHIVE_KEY.path)
+        if archive and ARCHIVE_KEY.decode_record(archive.value).is_paused:
+            return  # A recovery can have lost a recall, after which the nodes have the only copies.
         hold_revision = await find_oldest_hold(self._store)
         stored_indices = await asyncio.to_thread(self._chunk_store.list_chunk_indices)
         for object_id in stored_indices.keys() & offloaded.keys():

@@ -9,7 +9,7 @@ from fedmerge.archive.files import Archive
 from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.errors import FedmergeError
 from fedmerge.metadata.snapshots import Snapshot
-from fedmerge.rounds.recovery.ancestry import compute_digest
+from fedmerge.rounds.recovery.ancestry import StateSummary
 
 logger = logging.getLogger(__name__)
 
@@ -17,7 +17,7 @@ _TIMEOUT_SECONDS = 60.0
 
 
 async def has_later_archive(snapshot: Snapshot, digest: str) -> bool:
-    """Whether the archive of ``snapshot``, whose content has ``digest``, is known to have a later state.
+    """Whether the archive of ``snapshot``, whose content has ``digest``, is known to have other changes.
 
     A recovery must work during an outage of the archive. The archiver checks again before it writes.
     """
@@ -27,7 +27,7 @@ async def has_later_archive(snapshot: Snapshot, digest: str) -> bool:
         async with asyncio.timeout(_TIMEOUT_SECONDS):
             with closing(Archive(record.settings)) as archive:
                 latest = await segments.find_latest_segment(archive)
-                if latest is None or latest.position <= snapshot.position:
+                if latest is None or snapshot.epoch.continues_position(latest.position, snapshot.revision):
                     return False
                 archived, problem = await segments.read_metadata(archive)
     except (FedmergeError, TimeoutError) as error:
@@ -35,4 +35,7 @@ async def has_later_archive(snapshot: Snapshot, digest: str) -> bool:
         return False
     if archived.epoch.cluster_id != snapshot.epoch.cluster_id:
         return False
-    return problem is not None or compute_digest(archived) != digest
+    state, archived_state = map(StateSummary.from_snapshot, (snapshot, archived))
+    return problem is not None or not (
+        archived_state.digest == digest or state.continues_state(archived_state)
+    )

@@ -24,7 +24,8 @@ from fedmerge.node.commit_log.unreached_nodes import UNREACHED_NODES_KEY, Unreac
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.operators.administration import change_policy
 from fedmerge.node.operators.recovery import suspend_operators
-from fedmerge.rounds.records import Federation
+from fedmerge.rounds.keys import DELETION_PREFIX
+from fedmerge.rounds.records import Deletion, Federation
 from fedmerge.rounds.recovery import continuation
 from fedmerge.rounds.recovery.continuation import Observation, RecoveryAction, UsedNumber
 from fedmerge.rounds.recovery.resending import allow_resending
@@ -43,6 +44,7 @@ class FederationLoss(NamedTuple):
     """The versions after ``last_kept_version`` are lost, up to at least ``last_known_version``.
 
     The uploads from ``first_lost_round`` on are lost too. Members continue from ``restored_version``.
+    If no version has a model, only ``last_known_version`` is a version number.
     """
 
     federation: str
@@ -112,12 +114,15 @@ async def recover_metadata(
     unattributed_count = await _count_unattributed_objects(repository, plan)
     await supersede_logs(config, plan, epoch.number)
     unreached_nodes = UnreachedNodes(names=plan.list_unreached_names())
+    # A later backup can name the new orphans, so the request stays only for an unfinished deletion.
+    deletions = (await repository.list_records(DELETION_PREFIX, Deletion)).values()
+    is_collecting = any(deletion.state == "collecting" for deletion in deletions)
     await loader.finish_loading(
         [
             Put(EPOCH_KEY.path, EPOCH_KEY.encode_record(epoch)),
             Put(UNREACHED_NODES_KEY.path, UNREACHED_NODES_KEY.encode_record(unreached_nodes)),
             Delete(HISTORY_KEY),  # Running nodes then drop their caches.
-            Delete(ORPHAN_DELETION_KEY),  # A later backup can name the new orphans.
+            *([] if is_collecting else [Delete(ORPHAN_DELETION_KEY)]),
         ]
     )
     logged = {item.id: item.public_name for log in plan.logs.values() for item in log.federations}
@@ -187,8 +192,8 @@ async def _recover_federation(
     latest_number = _get_latest_number(federation)
     finder = LostFileFinder(repository, plan, federation)
     usable_number = await finder.find_usable_version()
-    if usable_number is not None:
-        await finder.declare_losses(usable_number)
+    base_number = latest_number if usable_number is None else usable_number
+    lost_upload_ids = await finder.declare_losses(base_number)
     observations = [
         Observation(item, log.time)
         for log in plan.logs.values()
@@ -196,7 +201,6 @@ async def _recover_federation(
         if item.id == federation.id
     ]
     if not plan.is_complete:
-        await finder.declare_lost_uploads()
         if not observations:
             await continuation.check_clock(repository, federation)
         if plan.snapshot.time:
@@ -212,8 +216,10 @@ async def _recover_federation(
         await repository.run_transaction(
             partial(suspend_members, name=name, suspension=suspension, keeps_approvals=keeps_approvals)
         )
-    if ends_round := not plan.is_complete or usable_number != latest_number:
-        await continuation.restart_from_version(repository, federation, usable_number, observations)
+    if ends_round := not plan.is_complete or base_number != latest_number:
+        await continuation.restart_from_version(repository, federation, base_number, observations)
+    else:
+        await finder.reject_uploads(lost_upload_ids)
     # Without an archive, the model can still return with a copy of a data directory.
     if usable_number is not None and usable_number != latest_number and plan.has_archive:
         await allow_resending(repository, federation, usable_number)
@@ -223,9 +229,9 @@ async def _recover_federation(
         federation=federation.public_name,
         last_kept_version=usable_number,
         last_known_version=max((number for number in known_numbers if number is not None), default=None),
-        first_lost_round=federation.round.number if ends_round else None,
+        first_lost_round=federation.round.number if ends_round or lost_upload_ids else None,
         restored_version=None if usable_number is None else recovered.get_origin(usable_number),
-        best_version=recovered.get_best_number(),
+        best_version=None if usable_number is None else recovered.get_best_number(),
     )
 
 

@@ -138,19 +138,17 @@ async def list_evaluations(call: Call) -> EvaluationList:
 async def roll_back(call: Call) -> VersionInfo:
     request = await call.read_document(Rollback)
     with suppress(NotFoundError, VersionRemovedError):  # The transaction reports these.
-        call.node.get_file_object.cache_clear()  # Another node can just have repaired the model.
-        model = await call.node.get_file_object(call.federation.name, request.version, "model")
+        model = await _require_model(call, request.version)
         await call.node.storage.archive_source.require_readable(model)  # The next round needs its base.
-        lost = {s.object_id: {*s.missing_indices} for s in model.sources or [model] if s.is_declared_lost}
-        if needs_any_chunk(model, lost):
-            message = f"A restore lost the model of version {request.version}. Put back a copy of it first, "
-            raise ConflictError("model_lost", message + "with `fedmerge cluster repair --from-file`.")
     number = await call.run_federation_command(rollback.roll_back, request)
     return await _describe_changed_version(call, number)
 
 
 async def change_version_status(call: Call) -> VersionInfo:
     request = await call.read_document(ChangeVersionStatus)
+    if request.status == "approved":
+        with suppress(NotFoundError, VersionRemovedError):  # The transaction reports these.
+            await _require_model(call, get_version_number(call))
     lease = await read_lease(call.node.repository)
 
     async def change_status(transaction: Transaction, name: str) -> None:
@@ -216,6 +214,17 @@ def get_version_number(call: Call) -> int:
     if latest is None or number > latest.number or (number == 0 and not call.federation.has_initial_model):
         raise NotFoundError("version_not_found", f"Version {number} does not exist.")
     return number
+
+
+async def _require_model(call: Call, number: int) -> StoredObject:
+    """Return the model of version ``number``, unless a recovery has declared one of its chunks lost."""
+    call.node.get_file_object.cache_clear()  # Another node can just have repaired the model.
+    model = await call.node.get_file_object(call.federation.name, number, "model")
+    lost = {s.object_id: {*s.missing_indices} for s in model.sources or [model] if s.is_declared_lost}
+    if needs_any_chunk(model, lost):
+        message = f"A restore lost the model of version {number}. Put back a copy of it first, "
+        raise ConflictError("model_lost", message + "with `fedmerge cluster repair --from-file`.")
+    return model
 
 
 async def _send_version_file(call: Call, kind: FileKind) -> web.StreamResponse:
