@@ -11,9 +11,10 @@
 | An approval made a lost model the best one. | Only a rollback had the `model_lost` check. | Both share it. |
 | After a complete restore onto older disks, lost uploads stayed accepted, and their round stalled. | Only an incomplete recovery looked for them. | They get `input_lost`, and the report has `first_lost_round`. |
 | The report named a kept and a best version although no version had a model. | The search fell back to the latest number. | Those fields are null. |
+| Just after a restore, `versions` did not list a lost file. | Repair cleared `missing_indices` while one holder had not started. | A declared loss stays until a node has the chunk. |
 
 **Cost.** A recovery reads the record of every file and upload; not measured. A cluster that has continued beside a paused, later archive gets
 no complete recovery until its operator has given up that archive's changes.
 
 **Tests.** `test_logs_of_a_trial_restore_do_not_hide_the_later_archive`, `test_pending_erasure_deletes_unattributed_objects_after_a_second_recovery`,
-`test_restore_of_an_older_backup_keeps_the_recalled_objects` and `test_complete_restore_onto_older_disks_declares_every_loss`.
+`test_restore_of_an_older_backup_keeps_the_recalled_objects`, `test_holder_that_has_not_started_does_not_undo_a_declared_loss` and `test_complete_restore_onto_older_disks_declares_every_loss`.

@@ -5,13 +5,17 @@ The oracle compares sets of commits, which the function does not see.
 
 import random
 from dataclasses import dataclass, field, replace
+from datetime import UTC, datetime
 from itertools import combinations, count, permutations
 
 import pytest
 
 from fedmerge.cluster.recovery.sources import Divergence, Selection, Source, select_source
 from fedmerge.membership.records import NodeRecord
-from fedmerge.metadata.snapshots import Ancestor, Epoch
+from fedmerge.metadata.keys import get_audit_key
+from fedmerge.metadata.snapshots import Ancestor, Epoch, Snapshot
+from fedmerge.metadata.store import Entry
+from fedmerge.protocol.operator_messages import AuditEntry
 from fedmerge.rounds.recovery.ancestry import StateSummary
 
 NODE_NAMES = ("a", "b", "c")
@@ -188,6 +192,14 @@ def test_records_decide_where_an_earlier_release_has_recorded_no_ancestry(log_ep
     assert select_source([create_source("backup", Epoch(), backup_revision, "x"), *logs]).is_complete
     diverged = create_source("backup", Epoch(), backup_revision, "xy")
     assert isinstance(select_source([diverged, *logs]), Divergence)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Without ancestry, every audit key must match.")
+def test_backup_whose_audit_entry_has_moved_to_a_history_page_has_not_diverged():
+    key, entry = get_audit_key("a"), AuditEntry(time=datetime.fromtimestamp(0, UTC), action="inputs_pruned")
+    snapshot = Snapshot({key.path: Entry(key.path, key.encode_record(entry), 1)}, 10, 0.0)
+    backup = Source("backup", StateSummary.from_snapshot(snapshot), NODES, 2)
+    assert isinstance(select_source([backup, *create_logs(Epoch(number=5), 3, "z")]), Selection)
 
 
 def test_epoch_without_ancestors_is_stored_as_in_release_0_4_0():

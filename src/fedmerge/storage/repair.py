@@ -74,6 +74,7 @@ def build_repaired_record(
             index
             for index in locations.list_missing_indices()
             if valid.keys() & replicas[index] <= locations.answered_names
+            or (recorded.is_declared_lost and index in recorded.missing_indices)  # A holder may be down.
         ),
         # ``disk_ids`` does not keep this fact, because another chunk can be copied to the new disk.
         replaced_disk_indices=tuple(
