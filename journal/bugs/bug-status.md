@@ -5,7 +5,7 @@
 
 | State | Count |
 | --- | --- |
-| Open, with a strict `xfail` test | 57 |
+| Open, with a strict `xfail` test | 58 |
 | Open, without a test | 13 |
 | Limits | 26 |
 
@@ -29,6 +29,7 @@
 | A restore does not wait for a slow voter | `tests/recovery/test_diverged_sources.py::test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored` |
 | Version numbers recur without logs | `tests/known_issues/test_outdated_state.py::test_version_numbers_increase_after_two_restores_of_one_backup_without_logs` |
 | A restore that loses every version stops members | `tests/torch/test_member_lifecycle.py::test_loop_outlasts_a_restore_that_loses_every_version` |
+| An earlier backup of the same history counts as diverged | `tests/recovery/test_source_selection.py::test_backup_whose_audit_entry_has_moved_to_a_history_page_has_not_diverged` |
 | Evidence calls a cancelled upload lost | `tests/known_issues/test_lost_data.py::test_evidence_does_not_call_a_cancelled_upload_lost_after_a_restore` |
 | A rejection without digests excuses any receipt | `tests/known_issues/test_outdated_state.py::test_rejection_without_digests_excuses_no_other_receipt` |
 
@@ -169,7 +170,7 @@
 | An [export](../../docs/member/deployment.md)'s threshold, `config.json` and converted weights are unsigned, and a store learns of no withdrawal during an outage. | The member computes them, and no node is reachable. |
 | With a [trainer's callback](../../docs/member/trainers.md), `trainer.predict` has the catalog's order after `load_version`, and `ddp_spawn` gives the launcher no receipt. | Both are documented behaviour. |
 | A 16-bit round that [resumes](../../docs/member/pytorch-training.md#checkpoints) from a checkpoint differs by rounding. | No checkpoint holds the rounding errors. |
-| A round that covers only a few of the learned classes takes a short [step](../../docs/internals/merge-method.md#the-step), so those classes hardly improve. | The step protects the other classes. |
+| A round that covers under 80% of the learned classes takes a shorter [step](../../docs/internals/merge-method.md#the-step), so the federation learns more slowly, and hardly at all from a few classes. | The step protects the other classes. |
 | With few images per class, the [confidence](../../docs/reference/accuracy.md#known-weaknesses) is poorly calibrated, and it accepts most new look-alike products. The federation stays below pooled training. | These are accuracy targets, which the benchmarks measure. |
 | A full-size round [misses](../../docs/reference/performance.md) its targets for time and memory. | These are speed targets, which the benchmarks measure. |
 | GPUs, ARM, the Dockerfile and the accuracy with over 32,768 classes are untested. Versions of algorithms 1 to 3 cannot score another model. | No fault is known in the former, and released algorithms are frozen. |
@@ -217,6 +218,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A second job's update entered the next round](overlapping-job-fills-next-round.md)
 - [The cluster overstated what it survives](overstated-fault-tolerance.md)
 - [A history page took the tombstones of a later erasure](page-moves-erasure-tombstones.md)
+- [A recovery understated its losses](recovery-understated-its-losses.md)
 - [A refitted model had the previous preprocessing](refitted-model-with-previous-preprocessing.md)
 - [Only the first 100 rejections of a merge took effect](rejections-above-100.md)
 - [`member remove` failed after about 1,020 removals](removal-reads-every-former-member.md)
