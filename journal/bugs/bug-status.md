@@ -62,7 +62,8 @@
 | A new class displaces a look-alike without samples | `tests/known_issues/test_catalog_changes.py::test_round_of_new_classes_costs_no_old_class_half_of_its_samples` |
 | Added classes erase old ones in a small ArcFace network | No test. It takes seed 60020 of `tests.scenario`, which was not run on algorithm 5. |
 | A trained backbone forgets absent classes | `tests/torch/test_partial_rounds.py::test_ten_rounds_of_a_trained_backbone_keep_the_absent_classes_of_a_cosine_head` |
-| An absent member's small classes lose over 5 points | `tests/properties/test_absent_members.py::test_exclusive_classes_lose_at_most_five_points_on_average_in_three_absences` |
+| Absent look-alikes at the centre of the features lose their predictions | `tests/merge/classifier/test_placeholders.py::test_absent_look_alikes_at_the_center_of_the_features_keep_their_accuracy` |
+| An absent member's classes lose over 5 points | `tests/properties/test_absent_members.py::test_exclusive_classes_lose_at_most_five_points_on_average_in_three_absences` |
 | With a bias, a restored class's first training is discarded | `tests/known_issues/test_averaged_heads.py::test_training_of_a_restored_class_enters_its_first_version` |
 | A frozen cosine head predicts a retired class | `tests/known_issues/test_catalog_changes.py::test_frozen_cosine_head_predicts_no_retired_class` |
 | An averaged head loses an absent member's classes | `tests/known_issues/test_averaged_heads.py::test_exclusive_classes_under_a_batch_norm_of_the_logits_lose_at_most_five_points_in_an_absence` |

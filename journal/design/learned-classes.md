@@ -63,7 +63,7 @@ rival. Protecting the rivals' estimated means changed almost nothing, because th
 | **That with a quarter** | 87/87 | 89/87 | 79/88 | 81/87 |
 
 I first blamed the step, but the ridge moved the predicted features even when the backbone did not move. The rest is forgetting: at the full step, an exact
-discriminant on the last cosine backbone has only 73. So a round of fewer classes than features takes a quarter of the step. In three absences from round 2 on
+discriminant on the last cosine backbone has only 73. So a round of fewer classes than features takes a quarter of the step ([later](../bugs/faults-of-kept-classes.md): only below a coverage of 0.4). In three absences from round 2 on
 (seeds 100 to 107), that lowers the loss from 5.8 to 1.8 points with 150 samples per class, and from 10.5 to 7.0 with 15. The other classes gain 2.9 and 1.3 points less.
 
 ## Other checks

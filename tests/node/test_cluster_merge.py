@@ -7,7 +7,7 @@ import numpy as np
 import psutil
 import pytest
 
-from fedmerge import create_mlp_spec, merge_updates, read_model
+from fedmerge import Update, create_mlp_spec, merge_updates, read_model
 from fedmerge.formats.tensor_file import write_model_file
 from tests.support.federations import create_random_update, start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
@@ -26,7 +26,7 @@ def test_tensors_that_span_chunks_merge_to_the_offline_digest(create_federation,
 def test_workers_store_the_chunks_of_a_large_model(start_cluster, tmp_path):
     cluster, spec = start_cluster(node_count=3), create_mlp_spec((9000, 500, 9000, 10))  # Three chunks.
     federation = start_federation(cluster, tmp_path, 3, spec=spec, importance="diagonal")
-    updates = [create_random_update(spec, 0, "diagonal") for _ in range(3)]
+    updates = [Update(create_random_update(spec, 0, "diagonal").arrays, 100 + index) for index in range(3)]
     version = federation.run_round(updates)
     path = federation.operator.download_model(version, tmp_path / "model")
     assert all(np.array_equal(array, updates[0].tensors[name]) for name, array in read_model(path).items())

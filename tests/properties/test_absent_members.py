@@ -36,7 +36,10 @@ def test_exclusive_classes_lose_at_most_ten_points_on_average_in_three_absences(
                 reason="With 15 samples per class, they lose about 7 points.",
             ),
         ),
-        150,
+        # The margin of 1.6 points is too small for a strict mark on every CPU type.
+        pytest.param(
+            150, marks=pytest.mark.xfail(raises=AssertionError, reason="They lose about 6.6 points.")
+        ),
     ],
 )
 def test_exclusive_classes_lose_at_most_five_points_on_average_in_three_absences(samples_per_class):

@@ -13,6 +13,7 @@ from benchmarks.class_coverage import (
     select_classes,
     train_base,
 )
+from fedmerge import merge_updates
 
 SEEDS = (100, 101, 102)
 MAX_LOSS, MIN_NEW_CLASS_ACCURACY = 5, 60
@@ -72,3 +73,15 @@ def test_ten_rounds_keep_the_classes_without_samples(task, head, scenario):
 )
 def test_ten_rounds_of_a_trained_backbone_keep_the_absent_classes_of_a_cosine_head():
     assert_classes_are_kept("trained", "cosine", False, "25%", 10, [0])
+
+
+def test_round_without_a_quarter_of_the_classes_moves_the_backbone_as_far_as_algorithm_4():
+    federation = create_federation("trained", "linear", False, False, SEEDS[0])
+    start, updates = federation.start, federation.create_updates(select_classes("75%")[1])
+    name = start.spec.tensors[0].name
+
+    def measure_change(**options):
+        result = merge_updates(start.spec, updates, base_model=start.model, thread_count=1, **options)
+        return np.linalg.norm(result.tensors[name] - start.model[name])
+
+    assert measure_change() > 0.7 * measure_change(algorithm_version=4)

@@ -25,6 +25,8 @@ from fedmerge.merge.kernels.float_gemm import multiply_by_transpose
 _FULL_STEP_COVERAGE = 0.8
 """With a smaller fraction of the learned classes in the inputs, the step falls in proportion."""
 _MIN_STEP = 0.125
+_MAX_FEW_CLASS_STEP = 0.25
+"""A coverage of 0.4 or more is that of ordinary absences, whose rounds must keep learning."""
 _DAMPING = 0.01
 _COVARIANCE_READS = (
     TensorReference(0, CLASS_STATISTIC_KEYS.covariance_basis),
@@ -61,7 +63,7 @@ def _limit_step(
     coverage = measure(plan, is_described, parameters, context)
     while step * _FULL_STEP_COVERAGE > coverage and step > _MIN_STEP:
         step /= 2
-    if step < 1 and np.count_nonzero(is_described) < plan.spec.feature_count:
+    if step <= _MAX_FEW_CLASS_STEP and np.count_nonzero(is_described) < plan.spec.feature_count:
         step *= parameters.few_class_step_factor
     return result | {"step": np.array(min(float(result["step"]), step))}
 

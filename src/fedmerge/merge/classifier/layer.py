@@ -385,9 +385,9 @@ def create_tensors(
         weight = normalize_rows(weight, norm)
     elif not has_free_bias:
         absorb_bias(weight, bias, classes, parameters)
-    write_placeholders(
-        inputs.plan, weight, tensors[name] if name and has_free_bias else None, classes, parameters
-    )
+    free_bias = tensors[name] if name and has_free_bias else None
+    frozen_bias = bias_scale * tensors[name] if name and frozen else None
+    write_placeholders(inputs.plan, weight, free_bias, classes, parameters, frozen_bias)
     tensors = {name: round_to_dtype(array, inputs.get_tensor_spec(name)) for name, array in tensors.items()}
     tensor = inputs.get_tensor_spec(head.weight)
     transform_rows(lambda rows: clip_to_dtype(rows, tensor), weight)

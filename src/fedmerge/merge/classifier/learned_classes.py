@@ -24,6 +24,8 @@ from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_rows
 _MIN_PLACEHOLDER_ELEMENT = 2.0**-14  # The least normal float16.
 _MAX_CONSTANT_VARIANCE = 0.01
 """A row with at most this fraction of the median logit variance describes no class."""
+_CENTRAL_QUANTILE = 0.9
+_MAX_PLACEHOLDER_LOGIT = 1.0
 _STRUCTURE_SAMPLE_SIZE = 128
 _MIN_SQUARED_SCORE, _MIN_MERGED_SQUARED_SCORE = 25.0, 12.0
 _MIN_DISPERSION = 0.01
@@ -59,17 +61,22 @@ def write_placeholders(
     bias: Array | None,
     classes: GaussianClasses,
     parameters: ClassifierParameters,
+    frozen_bias: Array | None = None,
 ) -> None:
     """Replace the rows of ``classes.unlearned_classes`` in the float32 ``weight`` and any free ``bias``.
 
     The other rows of a linear head get the mean 0. A placeholder then has their mean logit, and is never
-    predicted.
+    predicted. A class whose ``frozen_bias`` would raise that logit keeps its row, which compensates the bias.
     """
     shared, unlearned = classes.subset.shared, classes.unlearned_classes
     if not shared.get_float(lambda: unlearned.size):
         return
     learned = np.setdiff1d(np.arange(len(weight)), unlearned)
     sample = classes.subset.select_sample(learned, parameters.large_sample_size)
+
+    if frozen_bias is not None:
+        mean_bias = shared.get_float(lambda: float(sum_rows(frozen_bias[sample, None])[0]) / sample.size)
+        unlearned = unlearned[frozen_bias[unlearned] - mean_bias <= _MAX_PLACEHOLDER_LOGIT]
 
     def compute_unit_placeholder() -> Array:
         norm = np.median(compute_row_norms(weight[sample]))
@@ -135,7 +142,7 @@ def find_learned_classes(
     shared, (counts, means), whitening = subset.shared, whitened.groups[0], whitened.whitening
     is_learned = ~is_placeholder
     if shared.get_float(lambda: subset.count_classes(is_learned)) >= 2:
-        is_learned &= ~_find_constant_rows(base[0], is_learned, counts > 0, whitening, subset, parameters)
+        is_learned &= ~_find_constant_rows(base, is_learned, whitened, subset, parameters)
     is_active = ~np.isin(subset.classes, plan.spec.retired_rows)
     sample = subset.select_sample(np.flatnonzero(is_learned & is_active), parameters.small_sample_size)
     competitors, *head = shared.get_arrays(lambda: (subset.classes[sample], base[0][sample], base[1][sample]))
@@ -194,14 +201,17 @@ def _recognizes_means(is_recognized: Array, class_count: int) -> bool:
 
 
 def _find_constant_rows(
-    weight: Array,
+    base: Head,
     is_candidate: Array,
-    is_measured: Array,
-    whitening: Whitening,
+    whitened: WhitenedMeans,
     subset: ClassSubset,
     parameters: ClassifierParameters,
 ) -> Array:
-    """Return a mask of the rows with about the mean logit, as earlier algorithms left unlearned classes."""
+    """Return a mask of the rows with about the mean logit, as earlier algorithms left unlearned classes.
+
+    A learned class at the features' centre has a constant logit too, but one of the highest there.
+    """
+    (weight, bias), is_measured, whitening = base, whitened.groups[0][0] > 0, whitened.whitening
     sample = subset.select_sample(np.flatnonzero(is_candidate), parameters.large_sample_size)
     center = subset.shared.get_array(lambda: (sum_rows(weight[sample]) / sample.size).astype(np.float32))
     variances = map_class_blocks(
@@ -214,4 +224,11 @@ def _find_constant_rows(
         groups = (sample, sample[is_measured[sample]])
         return max(float(np.median(variances[rows])) for rows in groups if rows.size)
 
-    return variances <= _MAX_CONSTANT_VARIANCE * subset.shared.get_float(compute_median)
+    is_constant = variances <= _MAX_CONSTANT_VARIANCE * subset.shared.get_float(compute_median)
+    logits = multiply_matrices(weight, whitened.center.astype(weight.dtype)[:, None])[:, 0] + bias
+
+    def compute_high_logit() -> float:
+        others = np.sort(logits[sample[~is_constant[sample]]])
+        return float(others[int(_CENTRAL_QUANTILE * others.size)]) if others.size else math.inf
+
+    return np.asarray(is_constant & (logits <= subset.shared.get_float(compute_high_logit)))

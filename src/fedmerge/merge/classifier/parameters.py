@@ -58,8 +58,8 @@ class ClassifierParameters:
     new_class_recalls: tuple[float, float] = (0.7, 0.9)
 
     few_class_step_factor: float = 1 / 4
-    """Multiplies a step that the coverage has lowered, if the round has fewer classes than features. Training
-    then discards features that only the other classes need."""
+    """Multiplies a step that a coverage below 0.4 has lowered, if the round has fewer classes than features.
+    Training then discards features that only the other classes need."""
 
     max_stable_squared_move: float = 0.1
     """Features are stable if training moves the class means by at most this fraction of their variance."""
