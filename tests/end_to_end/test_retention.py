@@ -32,7 +32,11 @@ def run_fine_tuning_round(federation):
 
 
 def list_removed_versions(federation):
-    entries = [item for item in federation.operator.list_audit_entries() if item.action == "versions_removed"]
+    """The audit log also has the entries of other tests' federations on a shared cluster."""
+    subject = ("versions_removed", federation.operator.federation)
+    entries = [
+        item for item in federation.operator.list_audit_entries() if (item.action, item.federation) == subject
+    ]
     return sorted(number for entry in entries for number in entry.details["versions"])
 
 
