@@ -39,7 +39,8 @@ def compute_merge_summary(spec, importance, algorithm_version, is_shared_start):
 
 @pytest.mark.parametrize("is_shared_start", [False, True])
 @pytest.mark.parametrize(
-    ("algorithm_version", "importance"), [(4, "kronecker"), (5, "kronecker"), (5, "diagonal")]
+    ("algorithm_version", "importance"),
+    [(4, "kronecker"), (4, "diagonal"), (5, "kronecker"), (5, "diagonal")],
 )
 @pytest.mark.parametrize("spec_name", SPECS)
 def test_fusion_does_not_change_the_result(

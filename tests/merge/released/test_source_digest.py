@@ -1,6 +1,6 @@
 """Stored versions replay with merge/released, so its source never changes.
 
-``algorithm_4`` receives each step that the unreleased algorithm 5 changes, so its golden digests guard it.
+``algorithm_4`` receives each step that the unreleased algorithm 5 changes, and only then a new digest.
 """
 
 import hashlib
@@ -9,15 +9,20 @@ from pathlib import Path
 from fedmerge.merge import released
 
 SOURCE_DIGEST = "cc424aa03203b01b5ecb8582d37e0be011d3cccdd1392bced7b1b0e021795d81"
+ALGORITHM_4_SOURCE_DIGEST = "608505ad0fee7d09c6702fc771b184279be3d524526d0fbc2af65eabc23e13e3"
 
 
-def compute_source_digest():
+def compute_source_digest(is_algorithm_4=False):
     root, digest = Path(released.__file__).parent, hashlib.sha256()
     names = (path.relative_to(root).as_posix() for path in root.rglob("*.py"))
-    for name in sorted(name for name in names if not name.startswith("algorithm_4/")):
+    for name in sorted(name for name in names if name.startswith("algorithm_4/") == is_algorithm_4):
         digest.update(f"{name}\0{(root / name).read_text(encoding='utf-8')}\0".encode())
     return digest.hexdigest()
 
 
 def test_released_source_is_unchanged():
     assert compute_source_digest() == SOURCE_DIGEST
+
+
+def test_source_of_algorithm_4_is_unchanged():
+    assert compute_source_digest(is_algorithm_4=True) == ALGORITHM_4_SOURCE_DIGEST
