@@ -114,7 +114,8 @@ def main() -> None:
         group = groups["nodes" if (machine / "node.log").exists() else "member machines"]
         group[machine.name] = read_records(machine / "utilization.jsonl")
         for entry in read_records(machine / "node.log"):
-            logs.append(entry | {"time": datetime.fromisoformat(entry["time"]).timestamp()})
+            if "node" in entry:  # etcd writes its own JSON lines to the same file.
+                logs.append(entry | {"time": datetime.fromisoformat(entry["time"]).timestamp()})
         for timeline in read_records(machine / "timeline.jsonl"):
             rounds[timeline["federation"], timeline["round"]][machine.name] = timeline
     logs.sort(key=lambda entry: entry["time"])
