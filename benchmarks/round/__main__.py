@@ -14,10 +14,12 @@ from contextlib import ExitStack
 from dataclasses import replace
 from itertools import compress
 from pathlib import Path
+from typing import get_args
 
 from benchmarks.merge.models import add_model_arguments, create_spec
 from benchmarks.round.catalog import CatalogSchedule
 from benchmarks.round.driver import Barrier, create_federation, prepare_updates, run_round, start_members
+from benchmarks.round.reference import ReferenceDecision
 from benchmarks.round.report import (
     append_timeline,
     check_manifest,
@@ -29,6 +31,7 @@ from benchmarks.round.traffic import create_profiles
 from benchmarks.round.workload import Workload
 from fedmerge.client import OperatorClient
 from fedmerge.cluster.local import LocalCluster
+from fedmerge.formats.reference import has_large_backbone
 from fedmerge.formats.settings import DEFAULT_IMPORTANCE
 from fedmerge.system import raise_open_file_limit
 
@@ -43,6 +46,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--start", choices=["shared", "independent"], default="shared")
     add("--realignment-count", type=int)
     add("--whole-weights", action="store_true", help="upload exact weights instead of 8-bit changes")
+    add(
+        "--reference",
+        nargs="?",
+        const="reliable",
+        choices=get_args(ReferenceDecision),
+        help="upload reference features that give this decision, so that the nodes run the merged backbone",
+    )
     add("--rounds", type=int, default=1)
     add("--seed", type=int, default=0)
     add("--traffic", choices=["burst", "uneven"], default="burst", help="see traffic.py")
@@ -79,6 +89,8 @@ def parse_arguments() -> argparse.Namespace:
     options = parser.parse_args()
     if options.absent_members and options.check == "offline":
         parser.error("--absent-members needs --check replay or --check manifest")
+    if options.reference and (options.start, options.importance) != ("shared", "kronecker"):
+        parser.error("--reference needs --start shared and --importance kronecker")
     return options
 
 
@@ -86,6 +98,8 @@ def main() -> None:
     options = parse_arguments()
     raise_open_file_limit()
     spec, catalog = create_spec(options), None
+    if options.reference and not has_large_backbone(spec):
+        raise SystemExit("--reference needs a spec with a large backbone, such as that of --model vit-b-16.")
     if class_count := options.named_classes:
         spec = spec.resize_classifier(class_count)
         changed_count = round(options.changed_fraction * class_count)
@@ -98,6 +112,7 @@ def main() -> None:
         options.seed,
         not options.whole_weights,
         catalog,
+        options.reference,
     )
     profiles = create_profiles(
         options.members, options.traffic, options.window_seconds, options.slow_link_mbit_s, options.seed

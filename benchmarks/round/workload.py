@@ -7,6 +7,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.merge.updates import Start, create_base_model, create_member_update
 from benchmarks.round.catalog import CatalogSchedule, create_class_names
+from benchmarks.round.reference import ReferenceDecision, create_reference_arrays
 from benchmarks.round.traffic import MemberProfile
 from fedmerge.client.base import BaseClient
 from fedmerge.formats.dtypes import Array
@@ -29,6 +30,7 @@ class Workload:
     seed: int
     quantizes_changes: bool = False
     catalog: CatalogSchedule | None = None
+    reference_decision: ReferenceDecision | None = None
 
     def create_initial_spec(self) -> ModelSpec:
         """``spec`` has no class names, so that a member process does not hold them."""
@@ -50,6 +52,10 @@ class Workload:
             base_arrays = ModelArrays.load(client.download_model(base))
         with threadpool_limits(1):
             arrays = self._create_arrays(profile.index, round_number, base_arrays)
+            if self.reference_decision:
+                arrays |= create_reference_arrays(
+                    self.spec, arrays, self.reference_decision, self.seed, round_number
+                )
         update = Update(arrays, profile.sample_count, round_number - 1)
         if base and base_arrays and self.quantizes_changes:
             return update.encode_changes(self.spec, base_arrays, base.model_digest)
