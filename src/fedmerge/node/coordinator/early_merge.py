@@ -22,6 +22,7 @@ from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.attempts import record_attempt
 from fedmerge.node.coordinator.merging import load_job
 from fedmerge.node.executor import MergeOutput
+from fedmerge.node.executor.timeline import Timeline
 from fedmerge.rounds import lifecycle, merge_requests, uploads
 from fedmerge.rounds.keys import get_deletion_key
 from fedmerge.rounds.progression import format_early_activity_id
@@ -77,7 +78,9 @@ class _EarlyMerge:
     ) -> MergeOutput:
         name, number, request = federation.name, federation.round.number, self.request
         owner_deletion_key.set(get_deletion_key(federation.id).path)
+        timeline = Timeline()
         job = await load_job(node, name, request, pending_ids)
+        timeline.record_stage("job")
         spec, settings = job.specs[request.spec_digest], StorageSettings()
         buffer_bytes = settings.upload_buffer_bytes + settings.replica_buffer_bytes
         check_merge_fits(
@@ -91,7 +94,12 @@ class _EarlyMerge:
         async with record_attempt(node, name, format_early_activity_id(number), request, spec, is_early=True):
             logger.info("Round %d of %s is merged while %d uploads arrive", number, name, len(pending_ids))
             return await node.executor.run_merge(
-                job, self._report_progress, store_files=True, may_resume=True, seal=self._seal
+                job,
+                self._report_progress,
+                store_files=True,
+                may_resume=True,
+                seal=self._seal,
+                timeline=timeline,
             )
 
     def _report_progress(self, completed_task_count: int, task_count: int) -> None:

@@ -16,6 +16,7 @@ from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.attempts import record_attempt
 from fedmerge.node.coordinator.election import Activities
 from fedmerge.node.executor import JobInput, MergeJob, MergeOutput
+from fedmerge.node.executor.timeline import Timeline
 from fedmerge.protocol.messages import ErrorDetail, MergeProgress
 from fedmerge.rounds.administration.reference_inputs import read_object_id
 from fedmerge.rounds.keys import FederationKeys
@@ -101,12 +102,15 @@ async def merge_on_cluster(
         error = activities.get(activity_id, MergeActivity()).error
         activities[activity_id] = MergeActivity(progress=progress, error=error)
 
+    timeline = Timeline()
     run_merge = finish_early_merge or partial(
         node.executor.run_merge,
         await load_job(node, federation_name, request),
         store_files=store_files,
         may_resume=may_resume,
+        timeline=timeline,
     )
+    timeline.record_stage("job")
     spec = await node.get_spec(federation_name, request.spec_digest)
     async with record_attempt(node, federation_name, activity_id, request, spec):
         return await run_merge(report_progress)

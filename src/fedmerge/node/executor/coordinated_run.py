@@ -151,6 +151,7 @@ class CoordinatedRun:
         peers: PeerClient,
         worker: Worker,
         on_progress: ProgressCallback | None,
+        timeline: Timeline,
     ) -> None:
         self.run_id = run_id
         self._node_name = node_name
@@ -168,7 +169,7 @@ class CoordinatedRun:
         self._producers: dict[str, str] = {}
         self._nodes: dict[str, NodeRecord] = {}
         self._collector = ResultCollector(partial(worker.fetch_result, run_id), self._find_inline_result)
-        self._timeline = Timeline()
+        self._timeline = timeline
         self._timer = asyncio.create_task(self._send_keepalives())
 
     def connect_workers(self, command: messages.StartJob) -> None:
@@ -267,6 +268,7 @@ class CoordinatedRun:
                 self._handle_event(*self._deferred_events.popleft())
         for name, key in self._scheduler.predict_blocked_assignments():
             self._connections[name].send_message(messages.PrefetchBase(key))
+        self._timeline.record_stage("scheduler")
         while True:
             while not self._scheduler.is_final_task_ready:
                 self._dispatch_tasks(self._scheduler.assign_tasks(time.monotonic()))
@@ -275,9 +277,13 @@ class CoordinatedRun:
                     self._handle_event(*self._events.get_nowait())
                 if self._on_progress:
                     self._on_progress(len(tasks) - 1 - self._scheduler.pending_count, len(tasks) - 1)
+            self._timeline.record_stage("tasks")
             if await self._collect_results():
+                self._timeline.record_stage("collection")
+                path = self._timeline.format_critical_path(lambda key: tasks[key].dependencies)
                 fields = {"task_end_times": self._timeline.task_end_times}
-                logger.info("Merged in %s", self._timeline.format_summary(), extra={"fields": fields})
+                summary = self._timeline.format_summary()
+                logger.info("Merged in %s. Critical path: %s", summary, path, extra={"fields": fields})
                 collected = self._collector.results
                 return {key: collected.get(key) or self._get_result(key) for key in self._final_keys}
 

@@ -25,6 +25,7 @@ from fedmerge.node.executor import messages, outputs
 from fedmerge.node.executor.coordinated_run import CoordinatedRun
 from fedmerge.node.executor.job import ChunkReference, JobDocument, MergeJob
 from fedmerge.node.executor.result_files import verify_results
+from fedmerge.node.executor.timeline import Timeline
 from fedmerge.node.executor.worker import Worker
 from fedmerge.storage.records import StoredFile, StoredObject
 from fedmerge.storage.service import StorageService
@@ -84,6 +85,7 @@ class ClusterExecutor:
         store_files: bool = False,
         may_resume: bool = False,
         seal: asyncio.Event | None = None,
+        timeline: Timeline | None = None,
     ) -> MergeOutput:
         """Merge on all live nodes. Raise ``UnavailableError`` if the job cannot finish now.
 
@@ -91,14 +93,17 @@ class ClusterExecutor:
         ``may_resume`` it uses the results that workers have of an interrupted run with that name. A job
         with pending inputs needs ``seal``, which is set once all are accepted. Nothing is stored before that.
         """
+        timeline = timeline or Timeline()
+        timeline.record_stage("attempt")
         attempt = (self.coordinator_term, next(self._run_counter))
         offsets = await asyncio.gather(*(read_model_offsets(self._storage, m) for m in job.models.values()))
         model_offsets = dict(zip(job.models, offsets, strict=True))
         document = await asyncio.to_thread(JobDocument.from_job, job, model_offsets)
         command = messages.StartJob(document.model_dump_json(), may_resume, attempt)
+        timeline.record_stage("document")
         run_id = job.request.digest if store_files else uuid.uuid4().hex
         run = CoordinatedRun(
-            run_id, self._node_name, self._membership, self._peers, self._worker, on_progress
+            run_id, self._node_name, self._membership, self._peers, self._worker, on_progress, timeline
         )
         is_cancelled = False
         pending_ids = {item.stored_object.object_id for item in job.inputs if item.is_pending}
@@ -106,13 +111,16 @@ class ClusterExecutor:
         async def wait_for_seal() -> None:
             if seal is not None:
                 await seal.wait()
+                timeline.record_stage("seal")
                 run.confirm_inputs(await self._read_records(pending_ids))
 
         confirmation = asyncio.create_task(wait_for_seal())
         try:
             run.connect_workers(command)
             await run.wait_for_workers()
+            timeline.record_stage("workers")
             catalog, graph, spiller = await self._worker.wait_for_graph(run_id)
+            timeline.record_stage("graph")
             # The catalog of a resumed run has the locations and the pending inputs of an earlier time.
             objects_by_id = {item.stored_object.object_id: item.stored_object for item in job.inputs}
             objects_by_id |= {model.object_id: model for model in job.models.values()}
@@ -125,9 +133,13 @@ class ClusterExecutor:
                 results[key] = await spiller.join_results(parts)
             await confirmation
             result, files = await asyncio.to_thread(create_merge_result, graph, results), None
+            timeline.record_stage("assembly")
             if store_files and not any(report.rejection_code for report in result.input_reports.values()):
                 files = await self._store_files(run, graph, results, result, objects.get(BASE_INDEX))
             await verify_results(*results.values())
+            timeline.record_stage("storing")
+            fields = {"stage_seconds": timeline.stage_seconds}
+            logger.info("The merge's stages ended at: %s", timeline.format_stages(), extra={"fields": fields})
         except asyncio.CancelledError:  # This node may have lost its lease, or be stopping.
             is_cancelled = True
             raise

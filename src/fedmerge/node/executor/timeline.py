@@ -3,7 +3,10 @@
 import re
 import time
 from collections import defaultdict
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+
+_MAX_PATH_LENGTH = 60
 
 
 @dataclass
@@ -15,7 +18,7 @@ class _Phase:
 
 
 class Timeline:
-    """Groups tasks into phases by the leading word of their keys."""
+    """Groups tasks into phases by the leading word of their keys. Times count from its creation."""
 
     def __init__(self) -> None:
         self._start_time = time.monotonic()
@@ -23,6 +26,27 @@ class Timeline:
         self._seconds_by_node: defaultdict[str, float] = defaultdict(float)
         self.task_end_times: dict[str, float] = {}  # The Unix time of each node's last task.
         self._tasks: list[tuple[float, str, str]] = []
+        self._task_ends: dict[str, tuple[float, float, str]] = {}  # The end, the duration and the node.
+        self.stage_seconds: dict[str, float] = {}
+
+    def record_stage(self, name: str) -> None:
+        """Record that the stage ``name`` has ended. A later call replaces the time."""
+        self.stage_seconds[name] = round(time.monotonic() - self._start_time, 2)
+
+    def format_stages(self) -> str:
+        stages = sorted(self.stage_seconds.items(), key=lambda item: item[1])
+        return ", ".join(f"{name} {seconds:.2f}" for name, seconds in stages)
+
+    def format_critical_path(self, get_dependencies: Callable[[str], Iterable[str]]) -> str:
+        """Follow the last task's latest dependencies. Each entry has the task's start and its report."""
+        entries: list[str] = []
+        keys = list(self._task_ends)
+        while keys and len(entries) < _MAX_PATH_LENGTH:
+            key = max(keys, key=self._task_ends.__getitem__)
+            end_seconds, seconds, name = self._task_ends[key]
+            entries.append(f"{key} on {name} {end_seconds - seconds:.2f}-{end_seconds:.2f}")
+            keys = [item for item in get_dependencies(key) if item in self._task_ends]
+        return ", ".join(reversed(entries))
 
     def record_task(self, node_name: str, key: str, seconds: float) -> None:
         end_seconds = time.monotonic() - self._start_time
@@ -37,6 +61,7 @@ class Timeline:
         self._seconds_by_node[node_name] += seconds
         self.task_end_times[node_name] = round(time.time(), 2)
         self._tasks.append((seconds, key, node_name))
+        self._task_ends.setdefault(key, (end_seconds, seconds, node_name))
 
     def format_summary(self) -> str:
         phases = "; ".join(
