@@ -50,19 +50,27 @@ def prepared_merge(tmp_path_factory):
 class RowCountingContext(ContextView):
     task_key: str
     row_counts: Counter
+    read_sizes: set
 
     def read_tensor(self, input_index, key, rows=None):
         array = self.context.read_tensor(input_index, key, rows)
         if input_index >= 0 and key == f"weight/{WEIGHT}":
             self.row_counts[self.task_key] += len(array)
+            self.read_sizes.add((self.task_key, input_index, len(array)))
         return array
 
 
-def run_merge(plan, read_tensor, thread_count=1):
-    """Return the result, and the number of the inputs' stored classifier rows that each task read."""
+def run_merge(plan, read_tensor, thread_count=1, read_sizes=None):
+    """Return the result, and the number of the inputs' stored classifier rows that each task read.
+
+    ``read_sizes`` gets the task, the input and the number of rows of each read.
+    """
     graph, row_counts = build_task_graph(plan), Counter()
+    create_view = partial(
+        RowCountingContext, row_counts=row_counts, read_sizes=set() if read_sizes is None else read_sizes
+    )
     for key, task in graph.tasks.items():
-        graph = apply_view(graph, [task], partial(RowCountingContext, task_key=key, row_counts=row_counts))
+        graph = apply_view(graph, [task], partial(create_view, task_key=key))
     return create_merge_result(graph, run_task_graph(graph, read_tensor, thread_count)), row_counts
 
 
@@ -122,8 +130,9 @@ def test_permuted_units_are_aligned_on_a_sample_of_the_classes(importance):
         for key, array in select_update_classes(spec, update, names[2000:0:-1]).arrays.items()
     }
     updates = [update, Update(arrays, 50)]
-    result, row_counts = run_merge(*prepare_merge(spec, updates, base))
+    read_sizes = set()
+    result, _ = run_merge(*prepare_merge(spec, updates, base), read_sizes=read_sizes)
     assert result.aligned
     np.testing.assert_allclose(result.tensors[WEIGHT], base[WEIGHT], atol=1e-4)
-    sampled_count = len(names[::4])
-    assert {count % sampled_count for key, count in row_counts.items() if key.startswith("align/")} == {0}
+    sampled_counts = {(0, len(names[::4])), (1, len(names[2000:0:-4]))}  # Of the rows that each input holds.
+    assert {(index, count) for key, index, count in read_sizes if key.startswith("align/")} == sampled_counts

@@ -32,7 +32,7 @@ class RecordingContext(ContextView):
         return self.context.read_tensor(input_index, key, rows)
 
 
-def prepare_classifier_merge(has_names, is_frozen):
+def prepare_classifier_merge(has_names, is_frozen, retired_count=0):
     federation = GaussianFederation(class_count=600)
     federation.run_round()  # The trained rows count only if the base separates the classes.
     spec, base, arrays = federation.spec, federation.base, {}
@@ -41,9 +41,9 @@ def prepare_classifier_merge(has_names, is_frozen):
     if has_names:
         names = tuple(create_class_names(federation.class_count))
         spec = ModelSpec.model_validate(spec.model_dump() | {"class_names": names})
-        base = ModelArrays(
-            {name: array[::-1] for name, array in base.items()}, names, spec.class_tensor_names
-        )
+        spec = spec.replace_retired_classes(names[:retired_count])
+        reversed_base = {name: array[::-1] for name, array in base.items()}
+        base = ModelArrays(reversed_base, names, spec.class_tensor_names, spec.retired_class_names)
         arrays[CLASS_NAMES_KEY] = encode_row_names(names[::-1])
     updates = [Update(item.arrays | arrays, item.sample_count, 1) for item in federation.create_updates()]
     return prepare_merge(spec, updates, base)
@@ -93,3 +93,10 @@ def test_relays_separate_the_reads_and_change_no_bit(monkeypatch, has_names, is_
     mixed_tasks = [key for key, keys in read_keys.items() if keys > {"weight/weight"}]
     suffixes = ["/importance", "/bias", ""] if is_frozen else []
     assert mixed_tasks == [f"unaligned/layer/layer{suffix}" for suffix in suffixes]
+
+
+def test_retired_first_rows_make_no_task_read_both_the_weights_and_the_statistics(monkeypatch):
+    plan, read_tensor = prepare_classifier_merge(has_names=True, is_frozen=False, retired_count=100)
+    monkeypatch.setattr(relays, "BLOCK_BYTES", 0)
+    _, read_keys = record_merge(plan, read_tensor)
+    assert [key for key, keys in read_keys.items() if keys > {"weight/weight"}] == []

@@ -79,9 +79,21 @@ def find_held_rows(context: TaskContext, plan: MergePlan, index: int, name: str,
 
 
 def find_first_held_row(context: TaskContext, plan: MergePlan, index: int, name: str) -> int:
-    """Return the first row of tensor ``name`` that an input holds; 0 for a base or without a catalog."""
-    is_held = find_held_rows(context, plan, index, name, None) if index >= 0 else None
-    return 0 if is_held is None else int(is_held.argmax())
+    """Return the first active row of tensor ``name`` that an input holds; 0 without a catalog.
+
+    A row that the input's base has retired reads alike in all inputs, so it tells none of them apart.
+    """
+    if index < 0 or (is_held := find_held_rows(context, plan, index, name, None)) is None:
+        return 0
+    is_held[list(plan.spec.retired_rows)] = False
+    for mask in plan.retirement_masks.values():
+        is_held[: mask.size] &= ~mask
+    return int(is_held.argmax())
+
+
+def convert_to_slice(rows: Array) -> slice | Array:
+    """Return consecutive ``rows`` as a slice, which is read without a copy, and other ones unchanged."""
+    return slice(int(rows[0]), int(rows[-1]) + 1) if rows.size and (np.diff(rows) == 1).all() else rows
 
 
 def _compute_mean_row(array: Array) -> Array:
@@ -240,29 +252,30 @@ class _CatalogReader(ContextView):
             return self.context.read_tensor(input_index, key, rows)
         classes = select_rows(self.catalog.classes, None if axis else rows)
         is_absent = own_rows[classes] < 0
+        if not (axis or is_absent.any()):
+            return self.context.read_tensor(input_index, key, convert_to_slice(own_rows[classes]))
         is_filled = input_index >= 0 and not self.is_alignment and key.startswith(WEIGHT_PREFIX)
         base_index = self.catalog.get_fill_index(input_index) if is_filled else None
-        if base_index is not None and is_absent.any():
-            base_rows = self.read_tensor(base_index, key, rows)
-            if is_absent.all():  # The task then fetches none of the input's chunks.
-                return base_rows
-            held_rows = self.context.read_tensor(input_index, key, own_rows[classes[~is_absent]])
-            ordered = np.array(base_rows, held_rows.dtype)
-            ordered[~is_absent] = held_rows
-            return ordered
-        # Without a base, the input's own rows stand in, which keeps its mean squared row norm.
-        sources = np.where(is_absent, classes % stored_count, own_rows[classes])
-        if axis:
+        if axis or (is_filled and base_index is None):
+            # Without a base, the input's own rows stand in, which keeps its mean squared row norm.
+            sources = np.where(is_absent, classes % stored_count, own_rows[classes])
+            if not axis:
+                return self.context.read_tensor(input_index, key, sources)
             ordered = self.context.read_tensor(input_index, key, rows).take(sources, axis)
-        else:
-            ordered = self.context.read_tensor(input_index, key, sources)
-        if not is_absent.any():
+            np.moveaxis(ordered, axis, 0)[is_absent] = 0
             return ordered
-        ordered = np.require(ordered, requirements="W")
+        if base_index is not None and is_absent.all():  # The task then fetches none of the input's chunks.
+            return self.read_tensor(base_index, key, rows)
+        held_rows = self.context.read_tensor(
+            input_index, key, convert_to_slice(own_rows[classes[~is_absent]])
+        )
+        if base_index is not None:
+            ordered = np.array(self.read_tensor(base_index, key, rows), held_rows.dtype)
+        else:
+            ordered = np.zeros((classes.size, *held_rows.shape[1:]), held_rows.dtype)
         if input_index < 0:
             ordered[is_absent] = self.catalog.read_mean_row(self.context, TensorReference(input_index, key))
-        elif not is_filled:
-            np.moveaxis(ordered, axis, 0)[is_absent] = 0
+        ordered[~is_absent] = held_rows
         return ordered
 
 

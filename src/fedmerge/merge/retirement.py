@@ -165,12 +165,13 @@ class _RestoringReader(ContextView):
         base_index = input_index if input_index < 0 else self.plan.get_base_index(input_index)
         if key not in self.keys or base_index is None or base_index not in self.plan.retirement_masks:
             return array
-        retired_rows = np.flatnonzero(self.plan.retirement_masks[base_index])
+        mask = np.zeros(self.plan.spec.class_count, bool)
+        mask[: self.plan.retirement_masks[base_index].size] = self.plan.retirement_masks[base_index]
         if self.keeps_active_rows and input_index >= 0:
-            retired_rows = retired_rows[np.isin(retired_rows, self.plan.spec.retired_rows)]
-        classes = select_rows(np.arange(self.plan.spec.class_count), rows)
-        if not (is_retired := np.isin(classes, retired_rows)).any():
+            mask &= np.isin(np.arange(mask.size), self.plan.spec.retired_rows)
+        if not (is_retired := select_rows(mask, rows)).any():
             return array
+        classes = select_rows(np.arange(mask.size), rows)
         array, mean = array.copy(), self.get_result(_MEANS_KEY)[f"{base_index}/{key}"]
         retired = self.context.read_tensor(base_index, key, classes[is_retired]).astype(np.float64)
         array[is_retired] = mean if array.ndim == 1 else mean + (retired - mean) / ROW_SCALE

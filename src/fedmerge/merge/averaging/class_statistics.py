@@ -10,6 +10,7 @@ from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import CLASS_COUNTS_KEY, CLASS_STATISTIC_KEYS, CLASSIFIER_KEYS
 from fedmerge.merge.averaging.factors import Factor, take_columns
 from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.catalog import convert_to_slice
 from fedmerge.merge.graph import MergePlan, TensorReference
 from fedmerge.merge.kernels.averaging import copy_matrix, create_permuted_matrix
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
@@ -78,11 +79,6 @@ def read_stocked_classes(inputs: AlignedInputs, index: int) -> tuple[Array, Arra
     rows = np.flatnonzero((counts > 0) & (classes >= 0))
     rows = rows[np.argsort(classes[rows], kind="stable")]
     return classes[rows], rows
-
-
-def convert_to_slice(rows: Array) -> slice | Array:
-    """Return consecutive ``rows`` as a slice, which is read without a copy, and other ones unchanged."""
-    return slice(int(rows[0]), int(rows[-1]) + 1) if rows.size and (np.diff(rows) == 1).all() else rows
 
 
 def read_class_statistics(inputs: AlignedInputs, layer: LayerSpec, index: int) -> ClassStatistics:

@@ -174,11 +174,11 @@ class AlignedInputs:
 
     def _has_equal_prefix(self, first: int, second: int, name: str) -> bool:
         """Inputs that lack the first classes have the base's prefix, so their first held row counts too."""
-        if not np.array_equal(self.read_prefix(first, name), self.read_prefix(second, name)):
-            return False
         row = min(find_first_held_row(self.context, self.plan, index, name) for index in (first, second))
         read_row = partial(self.read_aligned_rows, name=name, rows=slice(row, row + 1))
-        return row == 0 or np.array_equal(read_row(first), read_row(second))
+        if row and not np.array_equal(read_row(first), read_row(second)):
+            return False
+        return np.array_equal(self.read_prefix(first, name), self.read_prefix(second, name))
 
     def has_equal_tensor(self, first: int, second: int, name: str) -> bool:
         """Return whether two inputs or bases hold the same aligned tensor."""
