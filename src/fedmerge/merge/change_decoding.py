@@ -15,13 +15,14 @@ from fedmerge.merge.kernels import compile_kernel
 
 @compile_kernel
 def _subtract_changes(base: Array, codes: Array, scales: Array, block_length: int, output: Array) -> None:
-    """``output`` first holds each element's scale, so that the arithmetic is one long vector loop."""
+    """Unsigned indices need no check for negative values, so the loop over a block vectorises."""
+    column_count = codes.shape[1]
     for row in range(len(codes)):
-        values, base_row, code_row = output[row], base[row], codes[row]
         for block in range(scales.shape[1]):
-            values[block * block_length : (block + 1) * block_length] = scales[row, block]
-        for column in range(values.size):
-            values[column] = base_row[column] - np.float32(code_row[column]) * values[column]
+            start, scale = block * block_length, scales[row, block]
+            for offset in range(min(block_length, column_count - start)):
+                column = np.uint64(start + offset)
+                output[row, column] = base[row, column] - np.float32(codes[row, column]) * scale
 
 
 def decode_rows(base: Array, codes: Array, scales: Array) -> Array:

@@ -15,10 +15,11 @@ from fedmerge.formats.update_schema import CODES_PREFIX, SCALES_PREFIX, WEIGHT_P
 from fedmerge.merge.change_decoding import decode_rows
 from fedmerge.merge.graph import BASE_INDEX, MergePlan, Rows, TaskGraph, TensorReference, select_rows
 from fedmerge.merge.reads import ReadBlock, ReadBlocks, get_read_keys, list_blocks
+from fedmerge.merge.row_cache import RowCache
 from fedmerge.merge.views import ContextView, apply_view
 
-_MAX_CACHED_BASE_BYTES = 32 * 2**20
-"""A task keeps a base's tensor up to this size, because it reads the same rows for each input."""
+_MAX_WHOLE_BASE_BYTES = 32 * 2**20
+"""From its second read on, a task reads all of a base's tensor up to this size."""
 
 
 def decode_quantized_inputs(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
@@ -27,8 +28,8 @@ def decode_quantized_inputs(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
     keys = {index: found for index, item in enumerate(plan.inputs) if (found := list_keys(item.keys))}
     if not keys:
         return graph
-    changes = _Changes(plan, keys)
     quantized_keys, tasks = frozenset().union(*set(keys.values())), []
+    changes = _Changes(plan, keys, quantized_keys)
     for task in graph.tasks.values():
         if not quantized_keys.isdisjoint(get_read_keys(task.reads)):
             unlikely = {source for read in task.unlikely_reads for source in changes.list_sources(read)}
@@ -42,10 +43,14 @@ def decode_quantized_inputs(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
 
 @dataclass(frozen=True)
 class _Changes:
-    """``keys`` has, by input index, the keys of the weights that are stored as changes."""
+    """``keys`` has, by input index, the keys of the weights that are stored as changes.
+
+    ``quantized_keys`` is their union.
+    """
 
     plan: MergePlan
     keys: Mapping[int, frozenset[str]]
+    quantized_keys: frozenset[str]
     _source_blocks: dict[ReadBlock, list[ReadBlock]] = field(default_factory=dict)
 
     def iterate_source_blocks(self, reads: Iterable[TensorReference]) -> Iterator[ReadBlock]:
@@ -65,6 +70,12 @@ class _Changes:
             yield from (ReadBlock((index,), (key,)) for index, key in sources if index != indices[0])
             yield ReadBlock(indices, tuple(key for index, key in sources if index == indices[0]))
 
+    def count_rows(self, base: TensorReference) -> int:
+        name = base.key.removeprefix(WEIGHT_PREFIX)
+        row_count = self.plan.spec.tensors_by_name[name].shape[0]
+        is_class_tensor = name in self.plan.spec.class_tensor_names
+        return self.plan.base_class_counts.get(base.input_index, row_count) if is_class_tensor else row_count
+
     def list_sources(self, reference: TensorReference) -> list[TensorReference]:
         """Return the base's tensor, the codes and the scales, or else only ``reference``."""
         if reference.key not in self.keys.get(reference.input_index, ()):
@@ -81,35 +92,42 @@ class _Changes:
 @dataclass(frozen=True)
 class _DecodingContext(ContextView):
     changes: _Changes
-    _bases: dict[int, tuple[str, Array]] = field(default_factory=dict)
-    """The key and the content of the last small tensor of each base, by input index."""
+    _base_rows: RowCache = field(default_factory=RowCache)
+    """A task reads the same rows of the base for each input."""
     _last_keys: dict[int, str] = field(default_factory=dict)
-
-    def _is_first_read(self, base: TensorReference) -> bool:
-        last_key, self._last_keys[base.input_index] = self._last_keys.get(base.input_index), base.key
-        return last_key != base.key
 
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         base, *stored = self.changes.list_sources(TensorReference(input_index, key))
-        if not stored:
-            return self.context.read_tensor(input_index, key, rows)
-        codes, scales = (self.context.read_tensor(*source, rows) for source in stored)
-        return decode_rows(self._read_base_rows(base, rows), codes, scales)
+        if stored:
+            codes, scales = (self.context.read_tensor(*source, rows) for source in stored)
+            return decode_rows(self._read_base_rows(base, rows), codes, scales)
+        if input_index < 0 and key in self.changes.quantized_keys:
+            return self._read_cached_rows(base, rows, must_cache=True)
+        return self.context.read_tensor(input_index, key, rows)
 
     def _read_base_rows(self, base: TensorReference, rows: Rows) -> Array:
         """``decode_rows`` pads a slice that exceeds the base's classes. ``rows`` has no negative index."""
-        plan, name = self.changes.plan, base.key.removeprefix(WEIGHT_PREFIX)
-        if name in plan.spec.class_tensor_names and isinstance(rows, np.ndarray):
-            is_held = rows < plan.base_class_counts[base.input_index]
-            held = self.context.read_tensor(*base, rows[is_held])
-            values = np.zeros((len(rows), *held.shape[1:]), held.dtype)
-            values[is_held] = held
-            return values
-        if 4 * plan.spec.tensors_by_name[name].element_count > _MAX_CACHED_BASE_BYTES:
-            return self.context.read_tensor(*base, rows)
-        cached = self._bases.get(base.input_index)
-        if cached is None or cached[0] != base.key:
-            if rows is not None and self._is_first_read(base):  # A single read may need only a few rows.
-                return self.context.read_tensor(*base, rows)
-            cached = self._bases[base.input_index] = base.key, self.context.read_tensor(*base)
-        return select_rows(cached[1], rows)
+        if not isinstance(rows, np.ndarray):
+            return self._read_cached_rows(base, rows, must_cache=True)
+        is_held = rows < self.changes.count_rows(base)
+        held = self._read_cached_rows(base, rows[is_held], must_cache=False)  # Other inputs need other rows.
+        if is_held.all():
+            return held
+        values = np.zeros((len(rows), *held.shape[1:]), held.dtype)
+        values[is_held] = held
+        return values
+
+    def _read_cached_rows(self, base: TensorReference, rows: Rows, must_cache: bool) -> Array:
+        all_rows = np.arange(self.changes.count_rows(base))
+        if (cached := self._base_rows.find_rows(base, select_rows(all_rows, rows))) is not None:
+            return cached
+        last_key, self._last_keys[base.input_index] = self._last_keys.get(base.input_index), base.key
+        tensor = self.changes.plan.spec.tensors_by_name[base.key.removeprefix(WEIGHT_PREFIX)]
+        # A single read may need only a few rows.
+        if last_key == base.key and 4 * tensor.element_count <= _MAX_WHOLE_BASE_BYTES:
+            self._base_rows.add_rows(base, all_rows, whole := self.context.read_tensor(*base))
+            return select_rows(whole, rows)
+        values = self.context.read_tensor(*base, rows)
+        if must_cache:
+            self._base_rows.add_rows(base, select_rows(all_rows, rows), values)
+        return values

@@ -10,7 +10,7 @@ from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.batch_norm import get_statistic_names
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape
 from fedmerge.merge.graph import BASE_INDEX, MergePlan
-from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_squares_and_distance
+from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows, sum_squares_and_distance
 from fedmerge.merge.omission import is_omitted
 from fedmerge.merge.parallel import list_streaming_blocks, map_in_parallel
 from fedmerge.merge.permutation import is_identity
@@ -56,44 +56,39 @@ def _sum_squares(inputs: AlignedInputs, name: str) -> Array:
         with np.errstate(over="ignore"):
             return inputs.read_stored_rows(index, name, rows).astype(np.float32, copy=False)
 
-    def compute_row_squares(index: int) -> Array:
-        blocks = (read_base(index, rows) for rows in list_streaming_blocks(*get_matrix_shape(tensor)))
-        return np.concatenate([dot_rows(block, block) for block in blocks])
-
     partial_indices = {
         index
         for index in inputs.indices
         if len(tensor.shape) > 1 and inputs.read_row_weights(index, name, slice(None)) is not None
     }
-    base_squares = {i: compute_row_squares(i) for i in list_base_indices(plan) if partial_indices}
 
-    def compare_held_rows(index: int, base_index: int, rows: slice) -> tuple[float, float]:
+    def compare_held_rows(index: int, base: Array, base_squares: Array, rows: slice) -> tuple[float, float]:
         """Read only the classes that the input holds. The base's rows stand in for the others."""
         held = inputs.select_held_rows(index, name, np.arange(rows.start, rows.stop))
-        absent_norm = sum_floats(np.delete(base_squares[base_index][rows], held - rows.start))
+        absent_norm = sum_floats(np.delete(base_squares, held - rows.start))
         if not held.size:
             return absent_norm, 0.0
         values = inputs.read_aligned_rows(index, name, held).astype(np.float32, copy=False)
-        norm, distance = sum_squares_and_distance(values, read_base(base_index, held))
+        norm, distance = sum_squares_and_distance(values, base[held - rows.start])
         return norm + absent_norm, distance
 
-    def compare_rows(index: int, base_index: int | None, rows: slice) -> tuple[float, float]:
-        if base_index is not None and index in partial_indices:
-            return compare_held_rows(index, base_index, rows)
-        values = read_base(index, rows) if index < 0 else inputs.read_float32_matrix(index, name, rows)
-        base = values if base_index is None else read_base(base_index, rows)
-        if index >= 0 and (row_weights := inputs.read_row_weights(index, name, rows)) is not None:
-            # The base's rows stand in for absent classes, but alignment has permuted them with the input's.
-            values = np.where(row_weights == 1, values, base)
-        return sum_squares_and_distance(values, base)
+    def compare_block(rows: slice) -> Array:
+        """Return ‖w‖² and ‖w - b‖² of each of ``indices``. For a base, or an input without one, b = w."""
+        bases = {index: read_base(index, rows) for index in list_base_indices(plan)}
+        base_squares = {index: dot_rows(base, base) for index, base in bases.items() if partial_indices}
 
-    def compare_with_base(index: int) -> Array:
-        """Return ‖w‖² and ‖w - b‖², saturated. For a base, or an input without one, b = w."""
-        base_index = plan.get_base_index(index) if index >= 0 else None
-        sums = np.zeros(2)
-        for rows in list_streaming_blocks(*get_matrix_shape(tensor)):
-            sums += compare_rows(index, base_index, rows)
-        return np.where(sums < _MAX_SQUARE_SUM, sums, _MAX_SQUARE_SUM)
+        def compare_rows(index: int) -> tuple[float, float]:
+            base_index = plan.get_base_index(index) if index >= 0 else None
+            if base_index is not None and index in partial_indices:
+                return compare_held_rows(index, bases[base_index], base_squares[base_index], rows)
+            values = bases[index] if index < 0 else inputs.read_float32_matrix(index, name, rows)
+            base = values if base_index is None else bases[base_index]
+            if index >= 0 and (row_weights := inputs.read_row_weights(index, name, rows)) is not None:
+                # The base's rows stand in for absent classes, but alignment has permuted them too.
+                values = np.where(row_weights == 1, values, base)
+            return sum_squares_and_distance(values, base)
+
+        return np.array(map_in_parallel(compare_rows, indices, tensor.element_count))
 
     unchanged = {
         index: base_index
@@ -103,7 +98,8 @@ def _sum_squares(inputs: AlignedInputs, name: str) -> Array:
         and (base_index := plan.get_base_index(index)) is not None
     }
     indices = [*(index for index in inputs.indices if index not in unchanged), *list_base_indices(plan)]
-    sums = dict(zip(indices, map_in_parallel(compare_with_base, indices, tensor.element_count), strict=True))
+    totals = sum_rows(np.array(list(map(compare_block, list_streaming_blocks(*get_matrix_shape(tensor))))))
+    sums = dict(zip(indices, np.where(totals < _MAX_SQUARE_SUM, totals, _MAX_SQUARE_SUM), strict=True))
     sums |= {index: np.array([sums[base_index][0], 0.0]) for index, base_index in unchanged.items()}
     result = np.zeros((len(plan.inputs), 3))
     for index, row in enumerate(result):
