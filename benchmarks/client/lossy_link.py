@@ -37,13 +37,13 @@ def run_ip(arguments):
     subprocess.run(["ip", *arguments.split()], check=True)
 
 
-def route_through_device(ports):
+def route_through_device(ports, mtu=1500):
     """Return the descriptor of a new TUN device, which gets every packet from or to ``ports``."""
     descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
     fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH", DEVICE_NAME.encode(), IFF_TUN | IFF_NO_PI))
     for name in ("route_localnet", "accept_local"):
         Path(f"/proc/sys/net/ipv4/conf/{DEVICE_NAME}/{name}").write_text("1")
-    run_ip(f"link set {DEVICE_NAME} up txqueuelen 10000")
+    run_ip(f"link set {DEVICE_NAME} up txqueuelen 10000 mtu {mtu}")
     run_ip(f"route add 127.0.0.1 dev {DEVICE_NAME} src 127.0.0.1 table 100")
     run_ip("rule add priority 2 table local")
     run_ip("rule delete priority 0")
@@ -65,7 +65,7 @@ def relay_packets(descriptor, ports, options):
         timeout = min((queue[0][0] - now for queue in queues if queue), default=None)
         if not select.select([descriptor], [], [], timeout)[0]:
             continue
-        packet, now = os.read(descriptor, 2048), time.monotonic()
+        packet, now = os.read(descriptor, 2**16), time.monotonic()
         direction = int.from_bytes(packet[22:24]) in ports
         is_down = (now - outage_time) % (options.outage_seconds + options.up_seconds) < options.outage_seconds
         is_full = idle_times[direction] - now > MAX_QUEUE_SECONDS

@@ -18,7 +18,7 @@ loss rate. The load average was 120 to 280 on 32 cores, and the runs overlapped.
 
 - **BBR** is best, but a process without privileges can select it only where its module is loaded. The manual recommends it.
 - **Smaller chunks** would change the stored layout, and multiply the fsyncs of every upload.
-- **Parts** cost a request and a metadata read each, so only a round trip of 20 ms turns them on. That is the kernel's minimum. The duration of a request or of a first
+- **Parts** cost a request and a metadata read each, so they need a round trip of 20 ms, and [measured loss](#parts-only-after-loss). The round trip is the kernel's minimum. The duration of a request or of a first
   part would also select parts on a busy node, where they cost most.
 
 ## Parts have no state of their own
@@ -58,3 +58,36 @@ the option was stopped unfinished after 4 minutes, and one with it took 208 s.
 
 With a node for each chunk, and eight streams after an outage, uploads took 39 s without outages, 75 s with one, and 105 s with 20 s between outages, in one run each.
 Downloads with 20 s between outages still advanced when they were stopped, and were never run to their end.
+
+## Parts only after loss
+
+**Problem.** Every member of the main job is 30 ms from the nodes, on a link without loss, so all of its transfers used parts. Its downloads took 9 ms of a node's
+event loop per MB, against 1.4 on one machine. `python -m benchmarks.client.member_transfers --round-trip-ms 30 --nodes 6`, for one ViT-B member:
+
+| | Requests for data | TLS handshakes | The member's CPU seconds |
+| --- | --- | --- | --- |
+| Upload in parts | 148 | 59 to 67 | 1.9 to 2.0 |
+| **Upload in whole chunks** | 26 | 13 to 14 | 1.3 to 1.5 |
+| Download in parts | 148 | 82 to 92 | 2.7 to 2.8 |
+| **Download in whole ranges** | 13 | 6 to 7 | 1.6 to 1.8 |
+
+| Option | Assessment |
+| --- | --- |
+| Start in parts, and stop after a quick one | Not built. A new connection's first part is often quick on a lossy link too, and one whole chunk then costs 140 s. |
+| Start whole, and split when a stream is slow | Not built. In the main job's burst, a stream carries 0.6 MB/s because the nodes are busy. |
+| **Start whole, and split when a stream is slow and the kernel's loss rate explains that** | Chosen. `client/packet_loss.py` applies the formula of Mathis et al. to the last 10 s. |
+
+A download continues at its offset. An upload repeats its unfinished chunks, of which a lossy link has carried little. A receiver sees only segments out of order, which
+overstates the loss, so a slow download with any congestion also uses parts, as before.
+
+### A receive window that did not grow
+
+The first version made that download slower: 9.6 to 11.9 s instead of 5.1 to 6.9. `ss` showed receive buffers that stayed at 128 KiB, and a window of 80 KiB. It happened with an MTU of
+60,000 and not with 9,000, and not on the nodes, which read 256 KiB at a time. The likely cause is that Linux subtracts the unread bytes from its measurement, and OpenSSL reads 16 KiB of a
+large segment at a time. The 32 streams had hidden it. The SDK now raises `SO_RCVLOWAT` to 2 MiB for a moment, which grows the buffer and leaves the autotuning on.
+
+| 117 MB at 30 ms and 145 MB/s, seconds | Before | After |
+| --- | --- | --- |
+| MTU 60,000, BBR | 12.1, 13.1, 10.3 | 1.5, 1.2, 1.2 |
+| MTU 60,000, Reno | 7.0, 2.3, 5.5 | 1.6, 1.4, 1.6 |
+| MTU 9,000, BBR | 1.5, 2.1, 2.0 | 1.6, 1.5, 1.4 |

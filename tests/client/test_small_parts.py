@@ -1,4 +1,4 @@
-"""Transfers in parts of 1 MiB, which the SDK uses on a link with a long round trip."""
+"""Transfers in parts of 1 MiB, which the SDK uses on a link with a long round trip and packet loss."""
 
 from collections import defaultdict
 
@@ -6,10 +6,12 @@ import pytest
 
 from fedmerge import create_mlp_spec
 from fedmerge.client.connection import Endpoint
+from fedmerge.client.packet_loss import LossMonitor
 from fedmerge.client.transport import Transport
 from fedmerge.errors import UnavailableError
 from fedmerge.formats.tensor_file import write_model_file
 from tests.support.federations import create_random_update
+from tests.support.waiting import wait_until
 
 MIB = 2**20
 SPEC = create_mlp_spec([1000, 700, 900, 300, 5])  # The tensors' ends do not coincide with those of parts.
@@ -17,8 +19,9 @@ SPEC = create_mlp_spec([1000, 700, 900, 300, 5])  # The tensors' ends do not coi
 
 @pytest.fixture
 def requests(monkeypatch):
-    """Treat loopback as a distant link, and record the route and the options of each request."""
+    """Treat loopback as a distant, lossy link, and record the route and the options of each request."""
     monkeypatch.setattr("fedmerge.client.transfer._MIN_SPLIT_ROUND_TRIP_SECONDS", 1e-9)
+    monkeypatch.setattr("fedmerge.client.transfer._LOSS_EXPIRY_SECONDS", float("inf"))
     recorded, open_response = [], Transport.open_response
 
     def record_request(transport, route_name, *arguments, **options):
@@ -90,3 +93,67 @@ def test_model_that_was_fetched_in_parts_is_the_published_one(create_federation,
 
     assert path.read_bytes() == (tmp_path / "initial").read_bytes()
     assert sum(name == "download_model" for name, _ in requests) > path.stat().st_size // MIB
+
+
+@pytest.fixture
+def loss_triggers(monkeypatch, requests):
+    """Start with whole chunks. A transfer detects loss once the test adds an item to the returned list."""
+    monkeypatch.setattr("fedmerge.client.transfer._LOSS_EXPIRY_SECONDS", 3600)
+    monkeypatch.setattr("fedmerge.client.transfer.SAMPLE_INTERVAL_SECONDS", 0.01)
+    triggers = []
+    monkeypatch.setattr(LossMonitor, "is_loss_limited", lambda _: bool(triggers))
+    return triggers
+
+
+def create_loss_trigger(client, triggers, progress):
+    """Return an ``on_progress`` that reports loss after 2 MiB, and blocks until the transfer is cancelled."""
+    timers, create_timer = [], client.transport.create_timer
+    client.transport.create_timer = lambda *arguments: timers.append(create_timer(*arguments)) or timers[-1]
+
+    def trigger_loss(byte_count, _):
+        progress.append(byte_count)
+        if byte_count >= 2 * MIB and not triggers:
+            triggers.append(byte_count)
+            wait_until(lambda: any(timer.is_cancelled for timer in timers), "the cancellation")
+
+    return trigger_loss
+
+
+def test_distant_link_without_loss_carries_whole_chunks(create_federation, requests, loss_triggers, tmp_path):
+    write_model_file(tmp_path / "initial", create_random_update(SPEC).tensors)
+    federation = create_federation(spec=SPEC, initial_model=tmp_path / "initial")
+    client = federation.clients["member-00"]
+
+    client.download_model(0)
+    client.upload(federation.create_update(0))
+
+    assert sum(name == "download_model" for name, _ in requests) == 1
+    assert max(list_body_sizes(requests, "put_chunk")) > MIB
+    assert not list_body_sizes(requests, "put_chunk_part")
+
+
+def test_upload_continues_in_parts_after_packet_loss(create_federation, requests, loss_triggers):
+    federation = create_federation(spec=SPEC)
+    client, update = federation.clients["member-00"], federation.create_update(0)
+
+    receipt = client.upload(update, on_progress=create_loss_trigger(client, loss_triggers, []))
+
+    assert receipt.digest == update.digest
+    assert max(list_body_sizes(requests, "put_chunk")) > MIB
+    assert max(list_body_sizes(requests, "put_chunk_part")) == MIB
+
+
+def test_download_continues_in_parts_at_its_offset_after_packet_loss(
+    create_federation, requests, loss_triggers, tmp_path
+):
+    write_model_file(tmp_path / "initial", create_random_update(SPEC).tensors)
+    federation, progress = create_federation(spec=SPEC, initial_model=tmp_path / "initial"), []
+    client, size = federation.clients["member-00"], (tmp_path / "initial").stat().st_size
+
+    path = client.download_model(0, on_progress=create_loss_trigger(client, loss_triggers, progress))
+
+    assert path.read_bytes() == (tmp_path / "initial").read_bytes()
+    ranges = [options["headers"]["Range"] for name, options in requests if name == "download_model"]
+    starts = sorted(int(item.removeprefix("bytes=").partition("-")[0]) for item in ranges)
+    assert starts[1] >= 2 * MIB and starts == [0, *range(starts[1], size, MIB)]
+    assert progress == sorted(progress) and progress[-1] == size

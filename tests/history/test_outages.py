@@ -110,6 +110,7 @@ def test_upload_continues_after_an_outage_between_two_chunks(injector, tmp_path,
 @pytest.mark.timeout(1200)
 def test_transfers_in_parts_continue_after_a_node_fault(injector, tmp_path, monkeypatch):
     monkeypatch.setattr("fedmerge.client.transfer._MIN_SPLIT_ROUND_TRIP_SECONDS", 1e-9)
+    monkeypatch.setattr("fedmerge.client.transfer._LOSS_EXPIRY_SECONDS", float("inf"))
     federation, updates, model_digest = start_round(injector.cluster, tmp_path)
     faults = "kill_storage_node", "pause_coordinator", "power_loss_all"
     for client, update, fault in zip(federation.clients.values(), updates, faults, strict=True):

@@ -8,6 +8,7 @@ import io
 import math
 import socket
 import ssl
+import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -19,6 +20,7 @@ import urllib3
 from pydantic import ValidationError
 
 from fedmerge import errors
+from fedmerge.client.packet_loss import register_connection
 from fedmerge.client.proxy import create_proxy_headers, find_proxy
 from fedmerge.client.tcp_state import read_tcp_state
 from fedmerge.formats.credentials import SYSTEM_CA
@@ -34,6 +36,7 @@ _POOL_SIZE = 40  # Above the largest stream count of a transfer.
 _HANDSHAKE_TIMEOUT_FACTOR = 2  # On the connect timeout. A proxy can spend one on a node that is down.
 _SUSPECT_STALL_SECONDS = 2.0  # For a connection that may lead to a failed node.
 _MIN_BULK_READ_BYTES = 2**18  # Above io.DEFAULT_BUFFER_SIZE, which is 128 KiB from Python 3.14 on.
+_INITIAL_RECEIVE_WINDOW_BYTES = 2 * 2**20
 _MAX_IDLE_SECONDS = 25.0  # A node closes a connection after 30 s.
 _MAX_RETRANSMISSION_SECONDS = 5.0
 _MAX_ERROR_BYTES = 2**16
@@ -52,13 +55,25 @@ _TCP_OPTIONS = {
 }
 
 
-_stall_check: ContextVar[StallCheck] = ContextVar("stall_check")
+_stall_check: ContextVar[StallCheck] = ContextVar("stall_check", default=lambda _: None)
 _handshake_timeout_seconds: ContextVar[float] = ContextVar("handshake_timeout_seconds", default=math.inf)
 _is_upload: ContextVar[bool] = ContextVar("is_upload", default=False)
 
 
 class ConnectionFailedError(errors.UnavailableError):
     """No complete response arrived, so the request may or may not have taken effect."""
+
+
+def _enlarge_receive_buffer(connection: socket.socket) -> None:
+    """With large segments and OpenSSL's small reads, Linux's autotuning can keep a window of 80 KiB.
+
+    Linux grows the buffer to hold ``SO_RCVLOWAT`` bytes, and keeps that size. ``SO_RCVBUF`` would instead
+    disable the autotuning, and is capped by ``net.core.rmem_max``. See journal/design/chunk-parts.md.
+    """
+    if sys.platform == "linux":
+        with suppress(OSError):
+            for byte_count in (_INITIAL_RECEIVE_WINDOW_BYTES, 1):
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
 
 
 class _MonitoredSocket(ssl.SSLSocket):
@@ -73,6 +88,9 @@ class _MonitoredSocket(ssl.SSLSocket):
             self.settimeout(POLL_SECONDS)
         stalled_seconds = 0.0
         while True:
+            _stall_check.get()(
+                stalled_seconds
+            )  # Also before a stall, so that a slow request can be cancelled.
             try:
                 return operation(*arguments)
             except TimeoutError as error:
@@ -81,10 +99,10 @@ class _MonitoredSocket(ssl.SSLSocket):
             stalled_seconds += POLL_SECONDS
             if stalled_seconds >= timeout_seconds:
                 raise ConnectionAbortedError(f"no TLS handshake for {stalled_seconds:g} s")
-            _stall_check.get()(stalled_seconds)
 
     def do_handshake(self, block: bool = False) -> None:
         limit_retransmission_interval(self)
+        _enlarge_receive_buffer(self)
         self._run_monitored(super().do_handshake, block, timeout_seconds=_handshake_timeout_seconds.get())
 
     def read(self, len: int = 1024, buffer: Any = None) -> bytes:
@@ -97,15 +115,18 @@ class _MonitoredSocket(ssl.SSLSocket):
         """
         byte_count = super().recv_into(buffer, nbytes, flags)
         if nbytes is None and len(buffer) >= _MIN_BULK_READ_BYTES:
-            view, read_record = memoryview(buffer), super().read
+            view, read_record, deadline = memoryview(buffer), super().read, time.monotonic() + POLL_SECONDS
             with suppress(TimeoutError):  # The next call monitors the stall.
-                while 0 < byte_count < len(view) and (
-                    size := read_record(len(view) - byte_count, view[byte_count:])
+                while (
+                    0 < byte_count < len(view)
+                    and time.monotonic() < deadline
+                    and (size := read_record(len(view) - byte_count, view[byte_count:]))
                 ):
                     byte_count += cast(int, size)
         return byte_count
 
     def send(self, data: Any, flags: int = 0) -> int:
+        register_connection(self)
         seconds = UPLOAD_STALL_TIMEOUT_SECONDS if _is_upload.get() else _USER_TIMEOUT_SECONDS
         if seconds != self._user_timeout_seconds and hasattr(socket, "TCP_USER_TIMEOUT"):
             self.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * seconds)

@@ -4,6 +4,7 @@ import hashlib
 import math
 import os
 import threading
+import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -13,12 +14,14 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 from fedmerge.client.files import get_partial_path, lock_partial_file
+from fedmerge.client.packet_loss import LossLimitedError
 from fedmerge.client.partial_files import FileFinisher, hash_range, write_bytes
 from fedmerge.client.transfer import (
     SLICE_BYTES,
     ProgressCallback,
     create_transfer_timer,
     interleave_by_node,
+    is_distant,
     needs_small_parts,
     transfer_parts,
     treat_downloads_as_optional,
@@ -58,22 +61,22 @@ class RangeWriter:
             transport.open_response, route_name, path_parameters, timer, preferred_urls=preferred_urls
         )
         self._descriptor = descriptor
-        self._start = self._offset = start
+        self._start = self.offset = start
         self._end = math.inf if size is None else start + size
         self._last_byte = "" if size is None else str(start + size - 1)
 
     def write_range(self, report_amount: Callable[[int], None], verify: Callable[[], None]) -> None:
         """Make one attempt. If ``verify`` raises, the next attempt starts over, on another node."""
-        with self._open_response(headers={"Range": f"bytes={self._offset}-{self._last_byte}"}) as response:
-            if response.status != 206 and self._offset > 0:
+        with self._open_response(headers={"Range": f"bytes={self.offset}-{self._last_byte}"}) as response:
+            if response.status != 206 and self.offset > 0:
                 raise FedmergeError("unexpected_response", "The node ignored the Range header.")
             for data in response.stream(SLICE_BYTES):
-                if self._offset + len(data) > self._end:  # It could overwrite bytes that are already hashed.
+                if self.offset + len(data) > self._end:  # It could overwrite bytes that are already hashed.
                     raise FedmergeError("unexpected_response", "The node sent more than the requested range.")
-                write_bytes(self._descriptor, memoryview(data), self._offset)
-                self._offset += len(data)
-                report_amount(self._offset - self._start)
-            self._offset = self._start
+                write_bytes(self._descriptor, memoryview(data), self.offset)
+                self.offset += len(data)
+                report_amount(self.offset - self._start)
+            self.offset = self._start
             verify()
 
 
@@ -232,9 +235,9 @@ def _download_ranges(
     may_split: bool,
 ) -> None:
     """Without ``may_split``, an ``IntegrityError`` of ``complete_range`` repeats that range."""
-    timer, lock = create_transfer_timer(transport), threading.Lock()
-    has_small_parts = may_split and needs_small_parts(transport)
+    lock = threading.Lock()
     missing_offsets: dict[int, set[int]] = {}  # Those of the parts, by that of their range.
+    writers: dict[int, RangeWriter] = {}  # That of each range's last part, by the range's offset.
 
     def complete_part(item: _Range, offset: int) -> None:
         with lock:
@@ -243,19 +246,44 @@ def _download_ranges(
                 return
         complete_range(item)
 
-    attempts = []
-    for item in interleave_by_node(ranges):
-        stop = item.offset + item.size
-        offsets = range(item.offset, stop, SLICE_BYTES if has_small_parts else item.size)
-        missing_offsets[item.offset] = set(offsets)
-        for offset in offsets:
-            part = _Part(offset, min(offsets.step, stop - offset), item.urls)
-            writer = file.create_writer(transport, timer, descriptor, part)
-            attempts.append(partial(writer.write_range, verify=partial(complete_part, item, offset)))
-    completed_bytes = file.size - sum(item.size for item in ranges)
-    transfer_parts(
-        attempts, timer, on_progress, completed_bytes, file.size, MAX_STREAM_COUNT, has_small_parts
-    )
+    def download_remainders(remainders: Sequence[tuple[_Range, int]], has_small_parts: bool) -> None:
+        """Fetch each range from its start offset on."""
+        timer, attempts = create_transfer_timer(transport), []
+        for item, start in remainders:
+            stop = item.offset + item.size
+            offsets = range(start, stop, SLICE_BYTES if has_small_parts else item.size)
+            missing_offsets[item.offset] = set(offsets)
+            for offset in offsets:
+                part = _Part(offset, min(offsets.step, stop - offset), item.urls)
+                writer = writers[item.offset] = file.create_writer(transport, timer, descriptor, part)
+                attempts.append(partial(writer.write_range, verify=partial(complete_part, item, offset)))
+        completed_bytes = file.size - sum(item.offset + item.size - start for item, start in remainders)
+        can_split = may_split and not has_small_parts and is_distant(transport)
+        transfer_parts(
+            attempts,
+            timer,
+            on_progress,
+            completed_bytes,
+            file.size,
+            MAX_STREAM_COUNT,
+            has_small_parts,
+            can_split,
+        )
+
+    ranges = interleave_by_node(ranges)
+    try:
+        download_remainders(
+            [(item, item.offset) for item in ranges], may_split and needs_small_parts(transport)
+        )
+    except LossLimitedError:
+        transport.loss_limit_time = time.monotonic()
+        # A writer can be cancelled after its last byte, so each incomplete range keeps at least one.
+        remainders = [
+            (item, min(writers[item.offset].offset, item.offset + item.size - 1))
+            for item in ranges
+            if missing_offsets[item.offset]
+        ]
+        download_remainders(remainders, has_small_parts=True)
 
 
 def _download_header(transport: Transport, file: _PublishedFile, descriptor: int) -> bytes:

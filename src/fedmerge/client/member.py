@@ -14,7 +14,7 @@ from fedmerge.client.reviews import Measurement, normalize_measurement
 from fedmerge.client.transfer import (
     SLICE_BYTES,
     ProgressCallback,
-    needs_small_parts,
+    is_distant,
     treat_downloads_as_optional,
 )
 from fedmerge.client.transport import add_request_headers, logger, wait_for_result
@@ -139,7 +139,7 @@ class Client(BaseClient):
 
         sketch = sketch or UploadSketch(self, update)
         byte_count = sum(array.nbytes for array in update.arrays.values())
-        needs_streams = byte_count > SLICE_BYTES and needs_small_parts(self.transport)
+        needs_streams = byte_count > SLICE_BYTES and is_distant(self.transport)
         is_small = byte_count < self._max_single_request_bytes and not needs_streams
         refused_round_number = signed = None
         while True:

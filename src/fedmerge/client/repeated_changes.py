@@ -7,6 +7,7 @@ noise that an update was sent with, so that a repeated call sends the same bytes
 import json
 import os
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -92,11 +93,14 @@ def _create_sketch(update: Update, class_tensor_names: tuple[str, ...]) -> bytes
 
 
 class UploadSketch:
-    """An update's sketch. It is saved before the request that commits, so every accepted update has one."""
+    """An update's sketch. It is saved before the request that commits, so every accepted update has one.
+
+    A thread computes it while the chunks are sent.
+    """
 
     def __init__(self, client: "BaseClient", update: Update) -> None:
         self._path = client.get_state_path("uploads") / f"{update.digest}.sketch"
-        self._content: bytes | None = None
+        self._content: Future[bytes] | None = None
         self._is_new = False
         class_tensor_names: tuple[str, ...] = ()
         if CLASS_NAMES_KEY in update.arrays or update.quantized_names:
@@ -107,17 +111,22 @@ class UploadSketch:
             except InvalidInputError:
                 return  # The cluster refuses the update, and records the reason.
             class_tensor_names = spec.class_tensor_names if CLASS_NAMES_KEY in update.arrays else ()
-        self._content = _create_sketch(update, class_tensor_names)
+        thread = ThreadPoolExecutor(1, "fedmerge-sketch")
+        self._content = thread.submit(_create_sketch, update, class_tensor_names)
+        thread.shutdown(wait=False)
 
     @translate_state_errors()
     def save_file(self) -> None:
-        path, is_new = self._path, not self._path.exists()
-        if self._content is None or (not is_new and path.read_bytes() == self._content):
+        if self._content is None:
+            return
+        content, path = self._content.result(), self._path
+        is_new = not path.exists()
+        if not is_new and path.read_bytes() == content:
             return
         self._is_new |= is_new
         create_directory(path.parent)
         with replace_file(path, 0o600) as file:
-            file.write(self._content)
+            file.write(content)
         for outdated in sorted(path.parent.glob("*.sketch"), key=os.path.getmtime)[:-_MAX_SKETCH_COUNT]:
             outdated.unlink(missing_ok=True)
 

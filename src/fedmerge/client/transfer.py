@@ -5,13 +5,14 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from contextvars import ContextVar
 from itertools import zip_longest
 from typing import Protocol, TypeVar
 
 from fedmerge.client.connection import POLL_SECONDS, ConnectionFailedError
+from fedmerge.client.packet_loss import SAMPLE_INTERVAL_SECONDS, LossLimitedError, LossMonitor
 from fedmerge.client.stream_count import StreamCountController
 from fedmerge.client.transport import RetryTimeoutError, RetryTimer, Transport
 from fedmerge.errors import UnavailableError
@@ -28,6 +29,7 @@ _MISSING_CHUNK_TIMEOUT_SECONDS = 5.0
 # With 1% loss, TCP carries 12 segments per round trip, so above this 8 streams stay below 56 Mbit/s.
 _MIN_SPLIT_ROUND_TRIP_SECONDS = 0.02
 _MAX_SMALL_PART_STREAM_COUNT = 32
+_LOSS_EXPIRY_SECONDS = 600.0
 _MIN_INTERRUPTED_PART_SECONDS = 3.0  # Above the connect timeout. An earlier failure has lost little.
 
 _is_optional = ContextVar("is_optional", default=False)
@@ -74,9 +76,14 @@ def create_transfer_timer(transport: Transport) -> RetryTimer:
     return transport.create_timer(timer_type, _TRANSFER_TIMEOUT_FACTOR)
 
 
-def needs_small_parts(transport: Transport) -> bool:
-    """On a distant link, a chunk on one connection can take minutes. See journal/design/chunk-parts.md."""
+def is_distant(transport: Transport) -> bool:
+    """With packet loss, a chunk on one connection can then take minutes (journal/design/chunk-parts.md)."""
     return transport.get_round_trip_seconds() >= _MIN_SPLIT_ROUND_TRIP_SECONDS
+
+
+def needs_small_parts(transport: Transport) -> bool:
+    """Whether packet loss has recently limited a transfer, so that the next one need not detect it again."""
+    return is_distant(transport) and time.monotonic() - transport.loss_limit_time <= _LOSS_EXPIRY_SECONDS
 
 
 def interleave_by_node(parts: Iterable[Placed]) -> list[Placed]:
@@ -97,27 +104,27 @@ class _StreamLimiter:
     def __init__(self, timer: RetryTimer, controller: StreamCountController) -> None:
         self._timer = timer
         self._condition = threading.Condition()
-        self._active_count = 0
+        self.active_count = 0
         self._controller = controller
 
     def acquire_stream(self) -> float:
         """Wait for a free stream and return the start time."""
         with self._condition:
             self._timer.check_cancelled()
-            while self._active_count >= self._controller.limit:
+            while self.active_count >= self._controller.limit:
                 self._condition.wait(POLL_SECONDS)
                 self._timer.check_cancelled()
-            self._active_count += 1
+            self.active_count += 1
         return time.monotonic()
 
     def release_stream(self) -> None:
         with self._condition:
-            self._active_count -= 1
+            self.active_count -= 1
             self._condition.notify_all()
 
     def record_slice(self, byte_count: int, start_time: float) -> None:
         with self._condition:
-            self._controller.record_slice(byte_count, start_time, time.monotonic(), self._active_count)
+            self._controller.record_slice(byte_count, start_time, time.monotonic(), self.active_count)
 
     def record_completion(self, start_time: float) -> None:
         with self._condition:
@@ -136,17 +143,19 @@ def transfer_parts(
     total_amount: int,
     max_stream_count: int,
     has_small_parts: bool = False,
+    can_split: bool = False,
 ) -> None:
     """Retry each attempt until it succeeds. The first permanent error cancels the others and is raised.
 
     ``has_small_parts`` says that each part has about ``SLICE_BYTES``, and replaces ``max_stream_count``.
+    With ``can_split``, the call raises ``LossLimitedError`` once small parts would be faster.
     """
     max_stream_count = _MAX_SMALL_PART_STREAM_COUNT if has_small_parts else max_stream_count
     limiter = _StreamLimiter(
         timer, StreamCountController(max_stream_count, time.monotonic(), has_small_parts)
     )
     amounts, max_amounts = [0] * len(attempts), [0] * len(attempts)
-    progress_lock = threading.Lock()
+    progress_lock, monitor = threading.Lock(), LossMonitor()
 
     def run_attempt(index: int) -> None:
         report_time: float | None = None
@@ -182,14 +191,22 @@ def transfer_parts(
             limiter.release_stream()
 
     def transfer_part(index: int) -> None:
-        timer.retry(lambda: run_attempt(index))
+        with monitor.observe_connections():
+            timer.retry(lambda: run_attempt(index))
 
     if on_progress is not None:
         on_progress(completed_amount, total_amount)
     with ThreadPoolExecutor(max_stream_count, "fedmerge-transfer") as pool:
         try:
-            for future in as_completed([pool.submit(transfer_part, index) for index in range(len(attempts))]):
-                future.result()
+            pending = {pool.submit(transfer_part, index) for index in range(len(attempts))}
+            while pending:
+                done, pending = wait(pending, SAMPLE_INTERVAL_SECONDS, FIRST_EXCEPTION)
+                for future in done:
+                    future.result()
+                if can_split and pending:
+                    monitor.record_sample(limiter.active_count)
+                    if monitor.is_loss_limited():
+                        raise LossLimitedError
         except BaseException:
             timer.is_cancelled = True
             raise

@@ -150,6 +150,7 @@ class Transport:
         self._urls = credentials.endpoints
         self.is_balanced = len(self._urls) == 1  # A cluster has at least two nodes.
         self.retry_timeout_seconds = retry_timeout_seconds
+        self.loss_limit_time = -math.inf  # The time.monotonic() of the last LossLimitedError.
         self._create_selector()
         self._is_member = credentials.member is not None
         self._authorization = f"Bearer {credentials.token}"

@@ -1,20 +1,23 @@
 """Uploads of updates, which resume, and of initial models. Both send the caller's memory without a copy."""
 
 import mmap
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 import numpy as np
 
 from fedmerge.client.connection import Endpoint
 from fedmerge.client.first_hops import FirstHopSelector
+from fedmerge.client.packet_loss import LossLimitedError
 from fedmerge.client.transfer import (
     SLICE_BYTES,
     PartAttempt,
     ProgressCallback,
     create_transfer_timer,
     interleave_by_node,
+    is_distant,
     needs_small_parts,
     transfer_parts,
 )
@@ -139,6 +142,7 @@ def upload_update(
     before_commit: Callable[[], object] = lambda: None,
 ) -> Receipt:
     """Send the chunks that the cluster lacks and commit. An accepted update returns its receipt at once."""
+    get_spec = cache(get_spec)  # Each call is a request. The chunk layout does not depend on the catalog.
     if CLASS_NAMES_KEY in update.arrays:  # The cluster can check the names only after the transfer.
         update.validate_class_names(get_spec())
     timer = None
@@ -162,6 +166,8 @@ def upload_update(
                 federation=federation,
                 upload_id=status.upload_id,
             )
+        except LossLimitedError:
+            transport.loss_limit_time, timer = time.monotonic(), create_transfer_timer(transport)
         except ConflictError as error:
             # A node that held chunks was lost. Stored chunks are not sent again.
             restart_count += 1
@@ -236,7 +242,8 @@ def _send_chunks(
 
     # The last chunks hold the classifier, whose merge takes longest.
     missing_chunks = interleave_by_node(chunk for chunk in reversed(status.chunks) if not chunk.is_stored)
-    part_size = status.chunks[0].part_size if may_split and needs_small_parts(transport) else None
+    offered_size = status.chunks[0].part_size if may_split and is_distant(transport) else None
+    part_size = offered_size if needs_small_parts(transport) else None
     transfer_parts(
         [attempt for chunk in missing_chunks for attempt in list_attempts(chunk)],
         timer,
@@ -245,6 +252,7 @@ def _send_chunks(
         total_amount=sum(chunk.size for chunk in status.chunks),
         max_stream_count=_MAX_STREAM_COUNT,
         has_small_parts=part_size is not None,
+        can_split=part_size != offered_size,
     )
 
 
