@@ -18,7 +18,7 @@ from fedmerge.torch import derive_spec
     ("decision", "expected_passes"),
     [
         ("reliable", {"unaligned"}),
-        ("unreliable", {"unaligned", "checked", "trial"}),
+        ("unreliable", {"unaligned", "trial"}),
         ("negative", {"checked", "trial"}),
     ],
 )

@@ -30,6 +30,7 @@ from fedmerge.merge.kernels.averaging import (
 from fedmerge.merge.kernels.float_gemm import multiply_matrices, multiply_matrix_stacks
 from fedmerge.merge.kernels.int16_gemm import multiply_packed, pack_left, pack_right
 from fedmerge.merge.kernels.matching import quantize_costs
+from fedmerge.merge.kernels.row_programs import run_row_program
 from fedmerge.merge.kernels.transcendentals import compute_erf, compute_exp
 from fedmerge.system import get_core_count, get_memory_limit
 
@@ -68,6 +69,7 @@ def _compile_float_gemm(dtype: DtypeName) -> None:
 def _compile_backbone_kernels(dtype: DtypeName) -> None:
     multiply_matrix_stacks(*np.ones((2, 1, 1, 1), np.float32))
     compute_erf(compute_exp(np.ones(1, np.float32)))
+    run_row_program(np.zeros((0, 4), np.int64), np.zeros((0, 2), np.int64), np.zeros(0, np.int64), 0)
 
 
 def _compile_int16_gemm(dtype: DtypeName) -> None:

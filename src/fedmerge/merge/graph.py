@@ -131,6 +131,7 @@ class Task:
     ``has_sparse_reads`` tells the scheduler that the task usually requests few of its ``reads``. An
     executor may start long dependents with ``likely_result``, which has every array that those read.
     ``unlikely_reads`` are entries of ``reads`` that are neither prefetched nor decide where the task runs.
+    ``shares_dependencies`` tells an executor that many other tasks read the same large results.
     """
 
     key: str
@@ -143,6 +144,7 @@ class Task:
     has_sparse_reads: bool = False
     likely_result: Arrays | None = None
     unlikely_reads: frozenset[TensorReference] = frozenset()
+    shares_dependencies: bool = False
 
 
 @dataclass(frozen=True)

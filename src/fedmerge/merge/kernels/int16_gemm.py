@@ -35,14 +35,15 @@ _MIN_NORM = 1e-30  # Below this, LEVEL_NORM / norm could overflow float32.
 _WORD_COUNT = DEPTH_BLOCK // 2
 _TILE_ROWS = 8 if HAS_VNNI else 6
 _TILE_COLUMNS = 2 * VECTOR_WORD_COUNT
-_BAND_STRIP_COUNT = 256 // _TILE_COLUMNS  # Strips that are packed together, so that reads are long runs.
+_STRIP_COLUMNS = 32  # A multiple of every CPU's tile width.
+_BAND_STRIP_COUNT = 256 // _STRIP_COLUMNS  # Strips that are packed together, so that reads are long runs.
 
 
 class PackedOperand(NamedTuple):
     """Each int32 of ``words`` holds two levels of consecutive depth. ``shape`` is that of the matrix.
 
     ``words`` is (tiles, blocks, rows, words) in a left operand, and (strips, blocks, words, columns) in a
-    right one. The float32 ``scales`` lack the axis of words.
+    right one. The float32 ``scales`` lack the axis of words. A right operand has the same bytes on every CPU.
     """
 
     words: Array
@@ -65,14 +66,15 @@ def _round_to_level(value: np.float32) -> np.int32:
 
 
 @compile_kernel
-def _pack_rows(matrix: Array, words: Array, scales: Array) -> None:
+def _pack_rows(matrix: Array, column_factors: Array, words: Array, scales: Array) -> None:
     levels, padded = words.view(np.int16), np.empty(DEPTH_BLOCK, np.float32)
     for row in range(len(words) * _TILE_ROWS):
         tile, tile_row = divmod(row, _TILE_ROWS)
         for block in range(words.shape[1]):
             values = matrix[min(row, len(matrix) - 1), block * DEPTH_BLOCK : (block + 1) * DEPTH_BLOCK]
+            factors = column_factors[block * DEPTH_BLOCK :]
             for index in range(values.size):
-                padded[index] = values[index]
+                padded[index] = values[index] * factors[index]
             padded[values.size :] = 0
             factor, scales[tile, block, tile_row] = _compute_scales(sum_products(padded, padded))
             for index in range(DEPTH_BLOCK):
@@ -81,21 +83,22 @@ def _pack_rows(matrix: Array, words: Array, scales: Array) -> None:
 
 @compile_kernel
 def _pack_columns(matrix: Array, first_column: int, words: Array, scales: Array) -> None:
-    size = _BAND_STRIP_COUNT * _TILE_COLUMNS
+    size = _BAND_STRIP_COUNT * _STRIP_COLUMNS
     squared_norms, factors, pairs = np.empty(size), np.empty(size, np.float32), np.zeros(size, np.int32)
     for block in range(words.shape[1]):
         rows = matrix[block * DEPTH_BLOCK : (block + 1) * DEPTH_BLOCK]
         for first_strip in range(0, len(words), _BAND_STRIP_COUNT):
-            start = first_column + first_strip * _TILE_COLUMNS
+            start = first_column + first_strip * _STRIP_COLUMNS
             strip_count = min(_BAND_STRIP_COUNT, len(words) - first_strip)
             squared_norms[:] = 0
             for row in range(len(rows)):
                 values = rows[row, start : start + size]
                 for column in range(values.size):
                     squared_norms[column] += np.float64(values[column]) * np.float64(values[column])
-            for column in range(strip_count * _TILE_COLUMNS):
+            for column in range(strip_count * _STRIP_COLUMNS):
                 factors[column], scale = _compute_scales(squared_norms[column])
-                scales[first_strip + column // _TILE_COLUMNS, block, column % _TILE_COLUMNS] = scale
+                scales[first_strip + column // _STRIP_COLUMNS, block, column % _STRIP_COLUMNS] = scale
+            pairs[:] = 0
             for word in range(-(-len(rows) // 2)):
                 # At an odd depth the last row repeats; the left operand's padding multiplies it by 0.
                 low = rows[2 * word, start : start + size]
@@ -104,7 +107,7 @@ def _pack_columns(matrix: Array, first_column: int, words: Array, scales: Array)
                     low_level = _round_to_level(low[column] * factors[column])
                     pairs[column] = low_level & 0xFFFF | _round_to_level(high[column] * factors[column]) << 16
                 for strip in range(strip_count):
-                    source, target = pairs[strip * _TILE_COLUMNS :], words[first_strip + strip, block, word]
+                    source, target = pairs[strip * _STRIP_COLUMNS :], words[first_strip + strip, block, word]
                     for column in range(target.size):
                         target[column] = source[column]
 
@@ -145,7 +148,7 @@ def _multiply_tile(typing_context: Any, *argument_types: Any) -> tuple[Any, Call
         next_left = get_pointer(left, _TILE_ROWS * _WORD_COUNT, int32)
         with cgutils.for_range(builder, word_count) as loop:
             emit_prefetch(builder, builder.gep(next_left, [builder.mul(loop.index, int64(_TILE_ROWS))]))
-            right_row = builder.gep(right, [builder.mul(loop.index, int64(_TILE_COLUMNS))])
+            right_row = builder.gep(right, [builder.mul(loop.index, int64(_STRIP_COLUMNS))])
             left_word, right_vectors = builder.gep(left, [loop.index]), load_vectors(right_row, integers)
             for row, totals in enumerate(sums):
                 left_vector = load_broadcast(left_word, row * _WORD_COUNT, integers)
@@ -175,11 +178,11 @@ def _add_product(
     left: Array, left_scales: Array, right: Array, right_scales: Array, depth: int, output: Array
 ) -> None:
     edge = np.zeros((_TILE_ROWS, _TILE_COLUMNS), np.float32)
-    panel_size = max(1, PANEL_BYTES // (2 * _TILE_COLUMNS * max(depth, 1)))
-    for first_strip in range(0, len(right), panel_size):
+    panel_width = _STRIP_COLUMNS * max(1, PANEL_BYTES // (2 * _STRIP_COLUMNS * max(depth, 1)))
+    for start in range(0, output.shape[1], panel_width):
         for tile in range(len(left)):
-            for strip in range(first_strip, min(first_strip + panel_size, len(right))):
-                first_row, first_column = tile * _TILE_ROWS, strip * _TILE_COLUMNS
+            for first_column in range(start, min(start + panel_width, output.shape[1]), _TILE_COLUMNS):
+                first_row, (strip, lane) = tile * _TILE_ROWS, divmod(first_column, _STRIP_COLUMNS)
                 row_count = min(_TILE_ROWS, len(output) - first_row)
                 column_count = min(_TILE_COLUMNS, output.shape[1] - first_column)
                 is_full = row_count * column_count == edge.size
@@ -190,8 +193,8 @@ def _add_product(
                     _multiply_tile(
                         _get_address(left, tile, block),
                         _get_address(left_scales, tile, block),
-                        _get_address(right, strip, block),
-                        _get_address(right_scales, strip, block),
+                        _get_address(right, strip, block) + 4 * lane,
+                        _get_address(right_scales, strip, block) + 4 * lane,
                         _get_address(output, first_row, first_column)
                         if is_full
                         else np.int64(edge.ctypes.data),
@@ -210,8 +213,11 @@ def _allocate_words(shape: tuple[int, int, int, int]) -> Array:
     return buffer[-buffer.ctypes.data % CACHE_LINE_BYTES // 4 :][:size].reshape(shape)
 
 
-def pack_left(matrix: Array) -> PackedOperand:
-    """Quantise the float32 ``matrix`` (M, K) as a left operand."""
+def pack_left(matrix: Array, column_factors: Array | None = None) -> PackedOperand:
+    """Quantise the float32 ``matrix`` (M, K), times any ``column_factors`` (K,), as a left operand."""
+    factors = prepare_floats(
+        np.ones(matrix.shape[1], np.float32) if column_factors is None else column_factors
+    )
     source, counts = (
         prepare_floats(matrix),
         (-(-len(matrix) // _TILE_ROWS), -(-matrix.shape[1] // DEPTH_BLOCK)),
@@ -220,7 +226,7 @@ def pack_left(matrix: Array) -> PackedOperand:
     scales = np.empty((*counts, _TILE_ROWS), np.float32)
 
     def pack_tiles(tiles: slice) -> None:
-        _pack_rows(source[tiles.start * _TILE_ROWS :], words[tiles], scales[tiles])
+        _pack_rows(source[tiles.start * _TILE_ROWS :], factors, words[tiles], scales[tiles])
 
     map_equal_parts(pack_tiles, len(words), source.size // MIN_PARALLEL_ELEMENT_COUNT)
     return PackedOperand(words, scales, matrix.shape)
@@ -229,12 +235,13 @@ def pack_left(matrix: Array) -> PackedOperand:
 def pack_right(matrix: Array) -> PackedOperand:
     """Quantise the float32 ``matrix`` (K, N) as a right operand."""
     source = prepare_floats(matrix)
-    counts = -(-matrix.shape[1] // _TILE_COLUMNS), -(-len(matrix) // DEPTH_BLOCK)
-    words = _allocate_words((*counts, _WORD_COUNT, _TILE_COLUMNS))
-    scales = np.empty((*counts, _TILE_COLUMNS), np.float32)
+    counts = -(-matrix.shape[1] // _STRIP_COLUMNS), -(-len(matrix) // DEPTH_BLOCK)
+    words = _allocate_words((*counts, _WORD_COUNT, _STRIP_COLUMNS))
+    words[:, -1:, ((len(matrix) - 1) % DEPTH_BLOCK + 2) // 2 :] = 0  # No product reads these.
+    scales = np.empty((*counts, _STRIP_COLUMNS), np.float32)
 
     def pack_strips(strips: slice) -> None:
-        _pack_columns(source, strips.start * _TILE_COLUMNS, words[strips], scales[strips])
+        _pack_columns(source, strips.start * _STRIP_COLUMNS, words[strips], scales[strips])
 
     map_equal_parts(pack_strips, len(words), source.size // MIN_PARALLEL_ELEMENT_COUNT)
     return PackedOperand(words, scales, matrix.shape)

@@ -38,13 +38,13 @@ def _evaluate_exp(value: Any) -> Any:
 
 
 @compile_kernel
-def _write_exp(values: Array, output: Array) -> None:
+def write_exp(values: Array, output: Array) -> None:
     for index in range(values.size):
         output[index] = _evaluate_exp(values[index])
 
 
 @compile_kernel
-def _write_erf(values: Array, output: Array) -> None:
+def write_erf(values: Array, output: Array) -> None:
     one = np.float32(1)
     for index in range(values.size):
         value = values[index]
@@ -61,12 +61,12 @@ def _map_elements(kernel: Callable[[Array, Array], None], values: Array) -> Arra
 
 def compute_exp(values: Array) -> Array:
     """Return 2ⁿ p(x - n ln 2), with a Taylor polynomial p. It is 0 below -87.7, and infinite above 88.4."""
-    return _map_elements(_write_exp, values)
+    return _map_elements(write_exp, values)
 
 
 def compute_erf(values: Array) -> Array:
     """Return formula 7.1.26 of Abramowitz and Stegun, whose absolute error in float32 is below 1e-6."""
-    return _map_elements(_write_erf, values)
+    return _map_elements(write_erf, values)
 
 
 def compute_log(values: Array) -> Array:

@@ -65,8 +65,13 @@ class PredictionCheck:
         assert plan.spec.backbone is not None
         self.plan, self.rules, self.alignment = plan, rules, alignment
         self.tensor_names, self._uploaded_key = plan.spec.backbone.tensor_names, get_uploaded_key(plan)
+        parameters, self._measured_passes = rules.reference_parameters, measurement.passes
         self.passes = ForwardPasses(
-            plan, outlier_key, rules.reference_parameters.checked_sample_count, measurement.file_key
+            plan,
+            outlier_key,
+            parameters.checked_sample_count,
+            measurement.file_key,
+            parameters.min_packed_cost,
         )
         self.indices, self._outlier_key = list_checked_inputs(plan, rules), outlier_key
         self._weight = plan.spec.tensors_by_name[plan.spec.class_tensor_names[0]]
@@ -98,34 +103,35 @@ class PredictionCheck:
         step_key: str,
         condition_key: str | None = None,
     ) -> list[Task]:
-        """Like ``Measurement.build_candidate_tasks``. The result of ``step_key`` has the final ``step``."""
+        """Like ``Measurement.build_candidate_tasks``, which must have been called for ``order``.
+
+        The result of ``step_key`` has the final ``step``. A measured candidate needs no second pass.
+        """
         tasks, name = [], f"checked/{order}"
         if condition_key:
             conditions = (condition_key, MOVES_KEY)
             function = partial(combine_conditions, conditions)
             tasks.append(Task(f"{MOVES_KEY}/{order}", function, (), conditions, condition_key=condition_key))
         condition_key = tasks[0].key if tasks else MOVES_KEY
+        function, pass_key = partial(_require_pass, condition_key), f"reference/unmeasured/{order}"
+        tasks.append(Task(pass_key, function, (), (condition_key,), condition_key=condition_key))
         model: TensorSources = {item: tensor_keys.get(item, BASE_INDEX) for item in self.tensor_names}
-        tasks += self.passes.build_tasks({name: model}, condition_key)
+        tasks += self.passes.build_merged_tasks(name, model, pass_key)
 
         def measure_candidate(context: TaskContext) -> Arrays:
             if not context.get_result(condition_key):
                 return {}
-            errors = self.compute_errors(context, name, order, float(context.get_result(step_key)["step"]))
+            if context.get_result(pass_key):
+                features = self.passes.read_features(context, name)
+            else:
+                features = self._measured_passes.read_features(context, order)[: self.passes.sample_count]
+            errors = compute_errors(context, features, order, float(context.get_result(step_key)["step"]))
             return {} if errors is None else {"errors": errors}
 
-        dependencies = tuple(
-            dict.fromkeys([condition_key, MOVES_KEY, step_key, *self.passes.task_keys[name]])
-        )
+        feature_keys = (*self.passes.task_keys[name], *self._measured_passes.task_keys[order])
+        dependencies = tuple(dict.fromkeys([condition_key, MOVES_KEY, pass_key, step_key, *feature_keys]))
         task = Task(ERRORS_PREFIX + order, measure_candidate, (), dependencies, condition_key=condition_key)
         return [*tasks, task]
-
-    def compute_errors(self, context: TaskContext, name: str, order: str, step: float) -> Array | None:
-        """Return the float32 errors (N, D) of the model ``name``, or None if it overflows."""
-        moves, features = context.get_result(MOVES_KEY), self.passes.read_features(context, name)
-        with np.errstate(over="ignore", invalid="ignore"):
-            errors: Array = features - moves["base"] - np.float32(step) * moves[order]
-        return errors if _is_in_range(errors) else None
 
     def read_permutations(self, context: TaskContext, indices: Sequence[int]) -> list[Permutations]:
         """Return the permutations that align the features, in a task that depends on ``alignment_keys``."""
@@ -179,6 +185,20 @@ class PredictionCheck:
         moves |= context.get_result(_REJECTION_KEY)
         moves["variance"] = np.array(statistics.median(variances))
         return moves if 2 * near_count > len(probes) else {}
+
+
+def compute_errors(context: TaskContext, features: Array, order: str, step: float) -> Array | None:
+    """Return the float32 errors (N, D) of a model's ``features``, or None if it overflows."""
+    moves = context.get_result(MOVES_KEY)
+    with np.errstate(over="ignore", invalid="ignore"):
+        errors: Array = features - moves["base"] - np.float32(step) * moves[order]
+    return errors if _is_in_range(errors) else None
+
+
+def _require_pass(moves_key: str, context: TaskContext) -> Arrays:
+    """Return an empty result unless there are moves and the candidate has no measured features."""
+    moves = context.get_result(moves_key)
+    return {"is_required": np.array(True)} if moves and not moves["is_measured"] else {}
 
 
 def _is_in_range(features: Array) -> bool:

@@ -18,6 +18,8 @@ class ReferenceParameters:
     """With more blinding noise, the feature maps do not predict the merged features."""
     min_distinct_sample_count: int = 16
     """An operator's file with fewer is not used for a regression; 0 for no test."""
+    min_packed_cost: float = 1e9
+    """A backbone with this cost per sample runs with int16 matrices. For a cheaper one, that saves little."""
 
     reliable_explained_variance: float = 0.5
     """With a lower score, the step is checked, although the regression may be used."""

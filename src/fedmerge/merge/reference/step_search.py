@@ -31,7 +31,7 @@ from fedmerge.merge.memory import estimate_separation_bytes
 from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.outliers.labels import read_base_accuracy
 from fedmerge.merge.preparation import InputPreparer, read_accepted_inputs
-from fedmerge.merge.reference.errors import MOVES_KEY, PredictionCheck
+from fedmerge.merge.reference.errors import MOVES_KEY, PredictionCheck, compute_errors
 from fedmerge.merge.reference.passes import ScaledChange
 from fedmerge.merge.step import scale_changes
 
@@ -94,7 +94,7 @@ class StepSearch:
             item: ScaledChange(change_keys[item], fraction) if item in change_keys else BASE_INDEX
             for item in check.tensor_names
         }
-        self.tasks += check.passes.build_tasks({name: model}, condition_key)
+        self.tasks += check.passes.build_merged_tasks(name, model, condition_key)
         keys = dict.fromkeys([condition_key, MOVES_KEY, self._outlier_key, *check.passes.task_keys[name]])
         function = partial(self._run_trial, name, fraction, condition_key)
         task = Task(f"reference/{name}", function, (), tuple(keys), condition_key=condition_key)
@@ -119,7 +119,8 @@ class StepSearch:
         if not context.get_result(condition_key):
             return {}
         step = fraction * float(context.get_result(self._outlier_key)["step"])
-        if (errors := self._check.compute_errors(context, name, "aligned", step)) is None:
+        features = self._check.passes.read_features(context, name)
+        if (errors := compute_errors(context, features, "aligned", step)) is None:
             is_accepted = False
         elif fraction == 1:
             is_accepted = self._accepts_full_step(self._read_statistics(context), errors)

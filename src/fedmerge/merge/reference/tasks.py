@@ -94,8 +94,10 @@ class Measurement:
         self._indices = list_measured_inputs(plan)
         self.tasks = build_diversity_tasks(plan, outlier_key, self._indices, self._uploaded_key, parameters)
         self.file_key, self.decision_key = self.tasks[-1].key if self.tasks else None, None
-        self._passes = ForwardPasses(plan, outlier_key, file_key=self.file_key)
-        self.tasks += self._passes.build_shared_tasks()
+        self.passes = ForwardPasses(
+            plan, outlier_key, file_key=self.file_key, min_packed_cost=parameters.min_packed_cost
+        )
+        self.tasks += self.passes.build_shared_tasks()
         current = [index for index in self._indices if not plan.inputs[index].age]
         self._base_source = current[0] if self._uploaded_key and current else None
         testable = [index for index in self._indices if plan.get_base_index(index) is not None]
@@ -127,8 +129,8 @@ class Measurement:
             )
         condition_key = tasks[0].key if tasks else next(iter(conditions), None)
         model = {tensor_name: tensor_keys.get(tensor_name, BASE_INDEX) for tensor_name in self._tensor_names}
-        tasks += self._passes.build_tasks({name: model}, condition_key)
-        size, sample_count = self._plan.spec.feature_count, self._passes.sample_count
+        tasks += self.passes.build_merged_tasks(name, model, condition_key)
+        size, sample_count = self._plan.spec.feature_count, self.passes.sample_count
         seconds = _SECONDS_PER_PRODUCT * 8 * size * size * (sample_count + 2 * size)
         groups = split_evenly(self._indices, round(len(self._indices) * seconds / _TASK_SECONDS))
         for indices in groups:
@@ -141,7 +143,7 @@ class Measurement:
                     f"{REGRESSIONS_PREFIX}{name}/{indices[0]}",
                     partial(self._fit_regressions, name, indices, condition_key),
                     reads,
-                    (*filter(None, [condition_key]), *keys, *self._passes.task_keys[name], self._outlier_key),
+                    (*filter(None, [condition_key]), *keys, *self.passes.task_keys[name], self._outlier_key),
                     seconds * len(indices),
                     condition_key,
                     memory_bytes=4 * size * (8 * sample_count + 20 * size),
@@ -159,19 +161,19 @@ class Measurement:
         models: dict[str, TensorSources] = {
             str(index): dict.fromkeys(self._tensor_names, index)
             for index in indices
-            if str(index) not in self._passes.task_keys
+            if str(index) not in self.passes.task_keys
         }
-        self.tasks += self._passes.build_tasks(models, self.decision_key)
+        self.tasks += self.passes.build_tasks(models, self.decision_key)
 
     def _list_base_sources(self) -> tuple[tuple[TensorReference, ...], tuple[str, ...]]:
         """Return the reads and the dependencies of ``_read_base_features``."""
         if self._base_source is None:
-            return (), tuple(self._passes.task_keys[str(BASE_INDEX)])
+            return (), tuple(self.passes.task_keys[str(BASE_INDEX)])
         return (TensorReference(self._base_source, str(self._uploaded_key)),), ()
 
     def _read_base_features(self, context: TaskContext) -> Array:
         if self._base_source is None:
-            return self._passes.read_features(context, str(BASE_INDEX))
+            return self.passes.read_features(context, str(BASE_INDEX))
         return self._read_features(context, self._base_source)[:, : self._plan.spec.feature_count]
 
     def _list_feature_sources(
@@ -188,7 +190,7 @@ class Measurement:
         covered = (index for index in indices if self._may_be_blinded(index) or self._is_late_pass(index))
         reads += tuple(TensorReference(index, key) for index in covered for key in COVARIANCE_KEYS)
         models = () if self._uploaded_key else self._list_models(indices)
-        return reads, tuple(dict.fromkeys(key for i in models for key in self._passes.task_keys[str(i)]))
+        return reads, tuple(dict.fromkeys(key for i in models for key in self.passes.task_keys[str(i)]))
 
     def _has_own_base(self, index: int) -> bool:
         return self._plan.get_base_index(index) is not None
@@ -213,7 +215,7 @@ class Measurement:
         """Return the float32 features of input ``index``, after those of its own base if it has one."""
         if self._uploaded_key:
             return context.read_tensor(index, self._uploaded_key).astype(np.float32)
-        return np.hstack([self._passes.read_features(context, str(i)) for i in self._list_models([index])])
+        return np.hstack([self.passes.read_features(context, str(i)) for i in self._list_models([index])])
 
     def _score_probe(self, context: TaskContext, index: int) -> ProbeScore:
         """No feature map describes blinding noise or a newer base, so any plausible reference is better."""
@@ -240,7 +242,7 @@ class Measurement:
         """An input gets no regression if a model overflows on the reference inputs."""
         if condition_key and not context.get_result(condition_key):
             return {}
-        targets, arrays = self._passes.read_features(context, name), Arrays()
+        targets, arrays = self.passes.read_features(context, name), Arrays()
         # The ridge shrinks toward the part of the base's features that a short step leaves in the targets.
         step = float(context.get_result(self._outlier_key)["step"])
         prior = 1 - step if self._parameters.shrinks_toward_base else 0.0

@@ -14,6 +14,7 @@ from fedmerge.node.executor.job import ChunkReference
 
 MAX_DESCRIPTOR_COUNT = 250  # Per message. Linux allows 253.
 _SIZE = struct.Struct("<Q")
+_ALIGNMENT_BYTES = 64  # An int16 product takes 14% longer if the loads of its operand span cache lines.
 
 
 @dataclass(frozen=True)
@@ -68,7 +69,8 @@ def receive_object(connection: socket.socket) -> tuple[Any, list[int]]:
 
 
 def _receive_bytes(connection: socket.socket, size: int) -> memoryview:
-    buffer = remaining = np.empty(size, np.uint8).data
+    padded = np.empty(size + _ALIGNMENT_BYTES, np.uint8)
+    buffer = remaining = padded[-padded.ctypes.data % _ALIGNMENT_BYTES :][:size].data
     while remaining:
         count = connection.recv_into(remaining, 0, socket.MSG_WAITALL)
         if not count:

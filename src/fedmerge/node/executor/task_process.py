@@ -19,6 +19,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import accumulate
 from typing import Any
 
 from fedmerge.errors import FedmergeError
@@ -74,11 +75,20 @@ class _NodeClient:
         self._copies: OrderedDict[ChunkReference, OpenChunk] = OrderedDict()
         self._copied_bytes = 0
         self._maps: dict[ChunkReference, OpenChunk] = {}
+        self._results: dict[str, Arrays] = {}
 
     def get_result(self, key: str) -> Arrays:
         with self._lock:
-            result: Arrays = self._send_request(ResultRequest(key))[0]
-        return result
+            if not self._results.get(key):
+                self._results[key] = self._send_request(ResultRequest(key))[0]
+            return self._results[key]
+
+    def retain_results(self, task: Task) -> None:
+        """Drop all results, except for a bounded size of those that ``task`` shares with other tasks."""
+        keys = [key for key in task.dependencies if key in self._results] if task.shares_dependencies else []
+        totals = accumulate(sum(array.nbytes for array in self._results[key].values()) for key in keys)
+        pairs = zip(keys, totals, strict=True)
+        self._results = {key: self._results[key] for key, total in pairs if total <= _MAX_CACHED_BYTES}
 
     def open_chunk(self, chunk: ChunkReference) -> OpenChunk:
         with self._lock:
@@ -155,10 +165,12 @@ def _serve_tasks(
     send_object(connection, None)
     while True:
         task = graph.tasks[receive_object(connection)[0]]
+        node.retain_results(task)
         with shares.set_cost(max(task.cost_seconds, _MIN_COST_SECONDS)):
             outcome = _run_task(pool, task, VerifyingContext(catalog, node.open_chunk, node.get_result))
         send_object(connection, outcome)
         node.close_maps()
+        node.retain_results(task)
         del outcome
 
 

@@ -1,5 +1,6 @@
 """Selects algorithm 4's own steps and parameters."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -24,7 +25,7 @@ _CLASSIFIER_PARAMETERS = ClassifierParameters(
     scores_stored_rows=False,
 )
 _REFERENCE_PARAMETERS = ReferenceParameters(
-    min_distinct_sample_count=0, checked_sample_count=0, shrinks_toward_base=False
+    min_distinct_sample_count=0, checked_sample_count=0, shrinks_toward_base=False, min_packed_cost=math.inf
 )
 
 
