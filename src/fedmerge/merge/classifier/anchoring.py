@@ -30,6 +30,7 @@ from fedmerge.merge.parallel import map_row_blocks
 
 _UNIT_SHIFT_STEP_COUNT = 4
 _MIN_RELATIVE_SLOPE = 0.25
+_FIRST_SEARCHED_CLASS_COUNT = 2048  # It does not affect the result.
 
 
 class RowMap(NamedTuple):
@@ -83,25 +84,74 @@ class _SimulatedSamples:
         self._center = classes.center
 
     def compute_logits(self, head: Head, classes: Array) -> Array:
-        weight = head[0][classes]
-        bias = head[1][classes] + multiply_vector(weight, self._center)
+        weight, bias = self._select_rows(head, classes)
         return np.asarray(multiply_matrices(self._offsets, weight.T) + bias)
 
-    def compute_max_logits(self, head: Head, classes: Array, skips_labels: bool = False) -> Array:
+    def _select_rows(self, head: Head, classes: Array) -> Head:
+        """Return the head that gives the logits of ``classes`` from the offsets."""
+        weight = head[0][classes]
+        return weight, head[1][classes] + multiply_vector(weight, self._center)
+
+    def _compute_label_logits(self, head: Head) -> Array:
+        return np.asarray(
+            dot_rows(self._offsets + self._center, head[0][self._labels]) + head[1][self._labels]
+        )
+
+    def _compute_max_logits(self, head: Head, classes: Array, samples: Array, skips_labels: bool) -> Array:
+        """Return the largest float64 logit of ``classes`` for each of the indices ``samples``."""
+        offsets, labels, rows = self._offsets[samples], self._labels[samples], np.arange(samples.size)
+
         def find_maxima(block: slice) -> Array:
-            logits = self.compute_logits(head, classes[block])
-            logits[(classes[block] == self._labels[:, None]) & skips_labels] = -np.inf
-            return np.asarray(logits.max(axis=1))
+            weight, bias = self._select_rows(head, classes[block])
+            products = multiply_matrices(offsets, weight.T)
+            if skips_labels:
+                columns = classes[block].searchsorted(labels).clip(max=len(weight) - 1)
+                is_label = classes[block][columns] == labels
+                products[is_label, columns[is_label]] = -np.inf
+            columns = (products + bias.astype(np.float32)).argmax(axis=1)
+            return np.asarray(products[rows, columns] + bias[columns])
 
         return np.asarray(np.max(map_row_blocks(find_maxima, (classes.size, self._labels.size)), axis=0))
 
-    def compute_gaps(self, head: Head, measured: Array, absent: Array) -> Array:
-        """Return the sorted leads of each sample's best ``measured`` class over its best ``absent`` one."""
-        return np.sort(self.compute_max_logits(head, measured) - self.compute_max_logits(head, absent))
+    def _compute_leads(
+        self,
+        head: Head,
+        classes: Array,
+        logits: Array,
+        samples: Array,
+        limit: float,
+        skips_labels: bool = False,
+    ) -> Array:
+        """Return by how much the best of the ascending ``classes`` exceeds ``logits``, for ``samples``.
 
-    def compute_accuracy(self, head: Head, classes: Array) -> float:
-        logits = dot_rows(self._offsets + self._center, head[0][self._labels]) + head[1][self._labels]
-        return np.count_nonzero(logits > self.compute_max_logits(head, classes, True)) / logits.size
+        The search for a sample ends at a lead above ``limit``, so such a result is only a lower bound.
+        """
+        leads, start = np.full(samples.size, -np.inf), 0
+        while start < classes.size and (active := np.flatnonzero(~(leads > limit))).size:
+            stop = 2 * start + _FIRST_SEARCHED_CLASS_COUNT
+            maxima = self._compute_max_logits(head, classes[start:stop], samples[active], skips_labels)
+            leads[active], start = np.maximum(leads[active], maxima - logits[samples[active]]), stop
+        return leads
+
+    def compute_gaps(self, head: Head, measured: Array, absent: Array, exact_count: int = 0) -> Array:
+        """Return the sorted leads of each sample's best ``measured`` class over its best ``absent`` one.
+
+        The first ``exact_count`` and all negative ones are exact. The others may be too low.
+        """
+        absent_logits = self._compute_max_logits(head, absent, np.arange(self._labels.size), False)
+        gaps = self._compute_label_logits(head) - absent_logits  # Each label is a measured class.
+        first, others = np.split(np.argsort(gaps, kind="stable"), [exact_count])
+        gaps[first] = self._compute_leads(head, measured, absent_logits, first, math.inf)
+        limit = gaps[first].max(initial=0)
+        others = others[~(gaps[others] > limit)]
+        gaps[others] = self._compute_leads(head, measured, absent_logits, others, limit)
+        return np.sort(gaps)
+
+    def find_recognized(self, head: Head, classes: Array, samples: Array | None = None) -> Array:
+        """Return the ``samples``, by default of all, whose label has a larger logit than other ``classes``."""
+        samples = np.arange(self._labels.size) if samples is None else samples
+        leads = self._compute_leads(head, classes, self._compute_label_logits(head), samples, 0, True)
+        return np.asarray(samples[leads < 0])
 
     def compute_deviation(self, head: Head, classes: Array) -> float:
         """Return a multiple of the standard deviation between the logits of ``classes``."""
@@ -169,12 +219,17 @@ class Anchor:
         subset, measured = classes.subset, classes.measured_classes
         sample = subset.select_sample(measured, parameters.small_sample_size)
         deviation, base_deviation = (samples.compute_deviation(item, sample) for item in (head, base))
-        accuracy, base_accuracy = (samples.compute_accuracy(item, measured) for item in (head, base))
+        recognized, base_recognized = (samples.find_recognized(item, measured) for item in (head, base))
+        count = parameters.simulated_sample_count
+        accuracy, base_accuracy = recognized.size / count, base_recognized.size / count
         measured_count, absent_count = subset.count_classes(measured), subset.count_classes(self.is_absent)
         coverage = measured_count / (measured_count + absent_count)
-        # The members' accuracy shows by how much the simulation underrates the base.
-        learned = np.union1d(measured, np.flatnonzero(self.is_absent))
-        excess = self.base_accuracy - samples.compute_accuracy(base, learned) if self.reliability < 1 else 0
+        excess = 0.0
+        if (
+            self.reliability < 1
+        ):  # The members' accuracy shows by how much the simulation underrates the base.
+            absent = np.flatnonzero(self.is_absent)
+            excess = self.base_accuracy - samples.find_recognized(base, absent, base_recognized).size / count
         gain = accuracy - base_accuracy - float(np.fmax(excess, 0))
         absent_weight = self.reliability if absent_count else 1.0
         absent_weight *= 1 - _interpolate(base_accuracy - accuracy, *parameters.loss_limits)
@@ -201,11 +256,14 @@ class Anchor:
         absent, measured = np.flatnonzero(self.is_absent), classes.measured_classes
 
         def compute_shift() -> float:
-            gaps = simulate().compute_gaps(head, measured, absent)
-            base_count = round(self.base_share * gaps.size)
-            low, high = (int(fraction * gaps.size) for fraction in parameters.absent_share_limits)
-            max_count = min(max(base_count, low, int(max_share * gaps.size)), gaps.size - 1)
-            min_shift = gaps[min(base_count, high) - 1] if base_count else -np.inf
+            count = parameters.simulated_sample_count
+            base_count = round(self.base_share * count)
+            low, high = (int(fraction * count) for fraction in parameters.absent_share_limits)
+            max_count = min(max(base_count, low, int(max_share * count)), count - 1)
+            # A gap above both 0 and the last of these does not determine the shift.
+            min_count = min(base_count, high) if blend.absent_weight < 1 else 0
+            gaps = simulate().compute_gaps(head, measured, absent, min_count)
+            min_shift = gaps[min_count - 1] if min_count else -np.inf
             return float(min((1 - blend.absent_weight) * max(min_shift, 0), gaps[max_count]))
 
         if not self.has_unit_rows:
