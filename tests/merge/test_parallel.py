@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
-from fedmerge.merge.parallel import MIN_PARALLEL_ELEMENT_COUNT, TaskPool, map_in_parallel
+from fedmerge.merge.parallel import MIN_PARALLEL_ELEMENT_COUNT, TaskPool, iterate_in_parallel, map_in_parallel
 
 
 def run_in_pool(core_count, function, *arguments):
@@ -41,3 +41,20 @@ def test_large_product_has_the_same_bits_on_any_core_count():
         generator.standard_normal((900, 803), np.float32),
     )
     assert len({run_in_pool(count, multiply_matrices, left, right).tobytes() for count in (1, 2, 7)}) == 1
+
+
+@pytest.mark.parametrize(("element_count", "batch_size"), [(1 << 18, 3), (1 << 30, 1)])
+def test_iteration_keeps_the_order_and_evaluates_one_batch_ahead(element_count, batch_size):
+    evaluated_items, pool = [], TaskPool(3)
+
+    def evaluate_item(item):
+        evaluated_items.append(item)
+        return item
+
+    def count_evaluations():
+        results = iterate_in_parallel(evaluate_item, range(6), element_count)
+        return [(result, len(evaluated_items)) for result in results]
+
+    counts = pool.run_task(count_evaluations)
+    pool.shutdown(wait=True)
+    assert counts == [(item, (item // batch_size + 1) * batch_size) for item in range(6)]

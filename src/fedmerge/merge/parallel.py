@@ -6,7 +6,7 @@ thread evaluates an item, so it never changes a result. See journal/design/clust
 
 import threading
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
@@ -24,6 +24,8 @@ ROW_BLOCK_ALIGNMENT = 256
 """The GEMM's depth block, so that a product summed over row blocks has the bits of the whole product."""
 
 _ROW_BLOCK_ELEMENT_COUNT = 1 << 19
+_MAX_BATCH_ELEMENT_COUNT = 5 << 20
+_MIN_BATCH_SIZE = 4
 
 _thread_state = threading.local()
 
@@ -110,6 +112,19 @@ def map_in_parallel(
         return [function(item) for item in items]
     pool: TaskPool = _thread_state.pool
     return pool._map_items(function, items)
+
+
+def iterate_in_parallel(
+    function: Callable[[_Item], _Result], items: Sequence[_Item], element_count: int
+) -> Iterator[_Result]:
+    """Like ``map_in_parallel``, with only a batch of results in memory at a time.
+
+    Items of which few fit a batch are evaluated in turn, so that each of them can borrow the cores.
+    """
+    max_size = _MAX_BATCH_ELEMENT_COUNT // max(element_count, 1)
+    batch_size = min(get_core_share(), max_size) if max_size >= _MIN_BATCH_SIZE else 1
+    for start in range(0, len(items), batch_size):
+        yield from map_in_parallel(function, items[start : start + batch_size], element_count)
 
 
 def map_equal_parts(function: Callable[[slice], None], item_count: int, max_part_count: int) -> None:

@@ -9,7 +9,7 @@ import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
-from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape
 from fedmerge.merge.importance import compute_inverse_mean, list_importance_reads
 from fedmerge.merge.kernels.averaging import scale_values
 from fedmerge.merge.kernels.cholesky import UNBLOCKED_SIZE, invert_cholesky_factor
@@ -29,6 +29,8 @@ from fedmerge.merge.kernels.floats import (
 from fedmerge.merge.kernels.transposition import read_contiguous_rows
 from fedmerge.merge.parallel import list_row_blocks, map_in_parallel, map_row_blocks
 from fedmerge.merge.permutation import compute_axis_index, compute_column_index
+
+_TYPICAL_RANK = 32
 
 
 @dataclass(frozen=True)
@@ -196,6 +198,11 @@ def take_columns(array: Array, index: Array | None, padding: float | None = None
     if padding is None:
         return array
     return np.concatenate([array, np.full((*array.shape[:-1], 1), padding, array.dtype)], -1)
+
+
+def estimate_factor_size(inputs: AlignedInputs, layer: LayerSpec) -> int:
+    """Return the element count of ``read_factors`` at the SDK's rank. It only guides the use of threads."""
+    return _TYPICAL_RANK * sum(get_matrix_shape(inputs.get_tensor_spec(str(layer.weight))))
 
 
 def read_factors(

@@ -83,6 +83,7 @@ class AlignedInputs:
     has_stable_features: bool = False
     has_trained_backbone: bool = False
     has_single_classes: bool = False
+    _compared_rows: dict[tuple[int, str, int, int], Array] = field(default_factory=dict, init=False)
 
     def __post_init__(self) -> None:
         """Drop identities, so that no read of a block has to recognise them again."""
@@ -167,15 +168,22 @@ class AlignedInputs:
         is_held = find_held_rows(self.context, self.plan, index, name, rows)
         return rows if is_held is None else rows[is_held]
 
+    def _read_compared_rows(self, index: int, name: str, rows: slice) -> Array:
+        """Return the first elements of aligned ``rows``. Each input is compared with several others."""
+        if (key := (index, name, rows.start, rows.stop)) not in self._compared_rows:
+            self._compared_rows[key] = (
+                self.read_aligned_rows(index, name, rows).ravel()[:_PREFIX_LENGTH].copy()
+            )
+        return self._compared_rows[key]
+
     def read_prefix(self, index: int, name: str) -> Array:
         """Return the first elements of an aligned tensor, within which trained tensors differ."""
-        rows = get_prefix_rows(self.get_tensor_spec(name))
-        return self.read_aligned_rows(index, name, rows).ravel()[:_PREFIX_LENGTH]
+        return self._read_compared_rows(index, name, get_prefix_rows(self.get_tensor_spec(name)))
 
     def _has_equal_prefix(self, first: int, second: int, name: str) -> bool:
         """Inputs that lack the first classes have the base's prefix, so their first held row counts too."""
         row = min(find_first_held_row(self.context, self.plan, index, name) for index in (first, second))
-        read_row = partial(self.read_aligned_rows, name=name, rows=slice(row, row + 1))
+        read_row = partial(self._read_compared_rows, name=name, rows=slice(row, row + 1))
         if row and not np.array_equal(read_row(first), read_row(second)):
             return False
         return np.array_equal(self.read_prefix(first, name), self.read_prefix(second, name))

@@ -1,12 +1,19 @@
 """All inputs' Kronecker factors of one layer, as they appear in the objective."""
 
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
-from fedmerge.merge.averaging.factors import Factor, Moments, list_rank_slices, pool_moments, read_factors
+from fedmerge.merge.averaging.factors import (
+    Factor,
+    Moments,
+    estimate_factor_size,
+    list_rank_slices,
+    pool_moments,
+    read_factors,
+)
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.catalog import read_row_weights
@@ -50,8 +57,10 @@ class LayerFactors:
         self, inputs: AlignedInputs, layer: LayerSpec, has_bias: bool, parameters: AveragingParameters
     ) -> None:
         self._inputs = inputs
+        read_member = partial(read_factors, inputs, layer=layer, has_bias=has_bias)
+        element_count = estimate_factor_size(inputs, layer)
         self.moments, gradients = zip(
-            *(read_factors(inputs, index, layer, has_bias) for index in inputs.indices), strict=True
+            *map_in_parallel(read_member, inputs.indices, element_count), strict=True
         )
         second_moments = [member.second_moment for member in self.moments]
         self.input_scales = [moment.compute_inverse_mean() for moment in second_moments]

@@ -18,7 +18,7 @@ from fedmerge.merge.classifier.whitened_means import WhitenedMeans
 from fedmerge.merge.kernels.cholesky import invert_damped_factor
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, sum_floats, sum_rows
-from fedmerge.merge.parallel import map_row_blocks
+from fedmerge.merge.parallel import iterate_in_parallel, map_row_blocks
 
 _EPSILON = float(np.finfo(np.float32).eps)
 _MIN_RELATIVE_SQUARED_NORM = 0.2
@@ -124,14 +124,19 @@ def shrink_means(pooled: ClassMeans, subset: ClassSubset, parameters: Classifier
     def shrink_rows(indices: Array, matrix: Array, rows: slice) -> None:
         means[indices[rows]] = multiply_matrices(means[indices[rows]], matrix)
 
-    errors = np.zeros(len(means))
-    for variance in np.unique(variances).tolist():
+    def compute_shrinkage(variance: float) -> Array:
         root = invert_damped_factor(between, variance)
         matrix = np.eye(len(root), dtype=np.float32)
         matrix -= np.float32(variance) * multiply_by_transpose(root, is_triangular=True)
+        return matrix
+
+    errors, levels = np.zeros(len(means)), np.unique(variances).tolist()
+    for variance, matrix in zip(
+        levels, iterate_in_parallel(compute_shrinkage, levels, between.size), strict=True
+    ):
         indices = classes[variances == variance]
         errors[indices] = variance * max(sum_floats(matrix.diagonal()), 0)
-        map_row_blocks(partial(shrink_rows, indices, matrix), (indices.size, len(root)))
+        map_row_blocks(partial(shrink_rows, indices, matrix), (indices.size, len(matrix)))
     return errors
 
 

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -23,7 +24,12 @@ from fedmerge.merge.classifier.subset import ClassSubset, sample_evenly
 from fedmerge.merge.kernels.averaging import add_scaled_rows
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose
 from fedmerge.merge.kernels.floats import sum_floats, sum_rows
-from fedmerge.merge.parallel import MIN_PARALLEL_ELEMENT_COUNT, map_equal_parts, map_in_parallel
+from fedmerge.merge.parallel import (
+    MIN_PARALLEL_ELEMENT_COUNT,
+    iterate_in_parallel,
+    map_equal_parts,
+    map_in_parallel,
+)
 from fedmerge.merge.shares import MAX_SIZE_WEIGHT, find_trusted_inputs, normalize_weights
 
 _FACTOR_BATCH_SIZE = 8
@@ -95,9 +101,12 @@ def read_statistics(
         {} if FEATURE_MAP_KEYS.slopes in summary.keys else permutation
         for summary, permutation in zip(summaries, inputs.permutations, strict=True)
     ]
-    inputs, members = replace(inputs, permutations=permutations), []
-    for index in sorted({read.input_index for read in list_classifier_reads(inputs.plan, layer)}):
-        statistics = read_class_statistics(inputs, layer, index)
+    inputs = replace(inputs, permutations=permutations)
+    indices, members = sorted({read.input_index for read in list_classifier_reads(inputs.plan, layer)}), []
+    read_member, size = partial(read_class_statistics, inputs, layer), inputs.plan.spec.feature_count
+    for index, statistics in zip(
+        indices, iterate_in_parallel(read_member, indices, size * size), strict=True
+    ):
         if statistics.classes.size and is_trusted[index]:
             counts = round_counts(statistics.frequencies * read_sample_count(inputs, index))
             counts = np.minimum(counts, parameters.max_sample_count)

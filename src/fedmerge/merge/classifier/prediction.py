@@ -23,6 +23,8 @@ from fedmerge.merge.classifier.whitened_means import WhitenedMeans
 from fedmerge.merge.kernels.cholesky import divide_by_damped
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
+from fedmerge.merge.kernels.transposition import read_contiguous_rows
+from fedmerge.merge.parallel import iterate_in_parallel, map_in_parallel
 from fedmerge.merge.permutation import compute_column_index
 from fedmerge.merge.shares import MAX_SIZE_WEIGHT, normalize_weights
 
@@ -158,11 +160,13 @@ def _compute_center_deviations(
     An activation of the mean weights is not the mean of the members' activations. That error has the same
     sign in most units and grows with their deviation, so the predicted centre is uncertain along this vector.
     """
-    centers = np.empty((len(members), len(center)), np.float32)
-    for row, member in zip(centers, members, strict=True):
+
+    def map_center(member: InputStatistics) -> Array:
         base_units, slopes, input_basis, output_basis, offset = _read_map(inputs, weight, member)
         low_rank_part = multiply_matrices(multiply_matrices(center[None], input_basis.T), output_basis)
-        row[:] = slopes * center[base_units] + low_rank_part[0] + offset
+        return np.asarray(slopes * center[base_units] + low_rank_part[0] + offset)
+
+    centers = np.array(map_in_parallel(map_center, members, center.size**2), np.float32)
     shares = np.array([normalize_weights([member.share for member in members])], np.float32)
     centers -= multiply_matrices(shares, centers)
     deviations: Array = np.sqrt(multiply_matrices(shares, np.square(centers)))
@@ -206,10 +210,17 @@ def _average_maps(
     """Return float32 T (D, D) and t (D,), with which the merged features are about base features · T + t."""
     size = weight.shape[1]
     matrix, offset = np.eye(size, dtype=np.float32), np.zeros(size, np.float32)
-    for member, share in zip(members, normalize_weights([item.share for item in members]), strict=True):
-        base_units, slopes, input_basis, output_basis, own_offset = _read_map(inputs, weight, member)
-        factor = np.float32(share)
-        multiply_matrices((factor * input_basis).T, output_basis, add_to=matrix)
+    factors = np.array(normalize_weights([item.share for item in members]), np.float32)
+
+    def read_scaled_map(index: int) -> tuple[Array, ...]:
+        base_units, slopes, input_basis, *others = _read_map(inputs, weight, members[index])
+        return base_units, slopes, read_contiguous_rows((factors[index] * input_basis).T), *others
+
+    maps = iterate_in_parallel(read_scaled_map, range(len(members)), matrix.size)
+    for factor, (base_units, slopes, scaled_basis, output_basis, own_offset) in zip(
+        factors, maps, strict=True
+    ):
+        multiply_matrices(scaled_basis, output_basis, add_to=matrix)
         matrix[base_units, np.arange(size)] += factor * slopes
         matrix[np.diag_indices(size)] -= factor
         offset += factor * own_offset

@@ -14,7 +14,7 @@ from fedmerge.merge.averaging.batch_norm import get_statistic_names, has_statist
 from fedmerge.merge.averaging.buffers import is_discrete
 from fedmerge.merge.averaging.class_statistics import list_classifier_reads
 from fedmerge.merge.averaging.components import Component
-from fedmerge.merge.averaging.factors import read_factors
+from fedmerge.merge.averaging.factors import estimate_factor_size, read_factors
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 from fedmerge.merge.importance import has_kronecker_factors, list_importance_reads, list_parameter_names
@@ -38,6 +38,7 @@ from fedmerge.merge.outliers.labels import (
     read_class_sample,
 )
 from fedmerge.merge.outliers.parameters import OutlierParameters
+from fedmerge.merge.parallel import iterate_in_parallel, map_in_parallel
 from fedmerge.merge.reads import ReadBlocks, join_reads
 
 _MAP_KEYS = tuple(key for key in FEATURE_MAP_KEYS if key != FEATURE_MAP_KEYS.residual_codes)
@@ -143,12 +144,15 @@ def _measure_row_fraction(inputs: AlignedInputs, index: int, name: str) -> float
 
 def _measure_layer_inputs(inputs: AlignedInputs, layer: LayerSpec) -> Array:
     """Return the root mean square of the layer's input in each update. A base has no such statistic."""
-    magnitudes = np.full((len(inputs.indices), 2), (np.nan, 0.0))
-    for index in inputs.indices:
+
+    def measure_input(index: int) -> float:
         if is_omitted(inputs.plan, index, layer.weight):
-            continue
+            return math.nan
         moments = read_factors(inputs, index, layer, has_bias=False)[0]
-        magnitudes[index, NORM] = math.sqrt(moments.second_moment.compute_trace() / max(moments.mean.size, 1))
+        return math.sqrt(moments.second_moment.compute_trace() / max(moments.mean.size, 1))
+
+    magnitudes = np.zeros((len(inputs.indices), 2))
+    magnitudes[:, NORM] = map_in_parallel(measure_input, inputs.indices, estimate_factor_size(inputs, layer))
     return magnitudes
 
 
@@ -198,12 +202,19 @@ def measure_class_statistics(
     has_single_class, has_matching_classes, is_unfamiliar, has_scaled_means = np.zeros((4, input_count), bool)
     moves = np.full((input_count, 3), (np.nan, 0.0, np.nan))
     samples_by_base: dict[int, dict[int, ClassSample]] = defaultdict(dict)
-    for index in sorted({read.input_index for read in list_classifier_reads(plan, layer)}):
+
+    def measure_input(index: int) -> tuple[ClassSample, tuple[float, float] | None]:
         sample = read_class_sample(unaligned, layer, index, parameters.max_tested_class_count)
+        has_map = FEATURE_MAP_KEYS.slopes in plan.inputs[index].keys
+        return sample, _measure_feature_map(inputs, index, sample) if has_map else None
+
+    indices = sorted({read.input_index for read in list_classifier_reads(plan, layer)})
+    results = iterate_in_parallel(measure_input, indices, plan.spec.feature_count**2)
+    for index, (sample, map_magnitudes) in zip(indices, results, strict=True):
         features[index, NORM] = sample.compute_magnitude()
         has_single_class[index] = sample.stocked_class_count == 1
-        if FEATURE_MAP_KEYS.slopes in plan.inputs[index].keys:
-            mapped_features[index, NORM], move = _measure_feature_map(inputs, index, sample)
+        if map_magnitudes:
+            mapped_features[index, NORM], move = map_magnitudes
             # Training moves the features of an untrained or older base by any amount.
             if sample.base_accuracy > parameters.significant_gain and not plan.inputs[index].age:
                 moves[index] = move, 0, math.sqrt(sample.variance / sample.means.shape[1])
