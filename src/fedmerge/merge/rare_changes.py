@@ -16,6 +16,7 @@ from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.batch_norm import hide_statistic
 from fedmerge.merge.averaging.buffers import is_discrete
 from fedmerge.merge.averaging.inputs import AlignedInputs, clip_to_dtype, round_to_dtype
+from fedmerge.merge.catalog import convert_to_slice
 from fedmerge.merge.graph import BASE_INDEX, Rows, TensorReference, select_rows
 from fedmerge.merge.kernels.floats import dot_all, dot_rows
 from fedmerge.merge.parallel import list_row_blocks
@@ -71,14 +72,13 @@ def _read_rows(inputs: AlignedInputs, index: int, name: str, rows: Array) -> Arr
     """Return stored ``rows`` as a matrix. Each element of a vector is a row."""
     if len(inputs.get_tensor_spec(name).shape) < 2:
         return select_rows(inputs.read_stored_rows(index, name, None).T, rows)
-    return inputs.read_stored_rows(index, name, rows)
+    return inputs.read_stored_rows(index, name, convert_to_slice(rows))
 
 
-def _read_base_rows(inputs: AlignedInputs, index: int, name: str, rows: Array) -> Array:
-    """Return ``rows`` of the base, in the column order of the input ``index``."""
-    base = _read_rows(inputs, BASE_INDEX, name, rows)
+def _order_columns(inputs: AlignedInputs, index: int, name: str, base_rows: Array) -> Array:
+    """Return ``base_rows`` in the column order of the input ``index``."""
     columns = compute_column_index(inputs.get_tensor_spec(name), inputs.permutations[index])
-    return base if columns is None else base.take(np.argsort(columns, kind="stable"), 1)
+    return base_rows if columns is None else base_rows.take(np.argsort(columns, kind="stable"), 1)
 
 
 def count_changes(inputs: AlignedInputs, name: str, rows: slice, max_count: int) -> tuple[Array, Array]:
@@ -88,12 +88,14 @@ def count_changes(inputs: AlignedInputs, name: str, rows: slice, max_count: int)
     selected = np.arange(counts.size)[rows]
     for block in list_row_blocks(selected.size, math.prod(tensor.shape[1:]), size_multiple=4):
         undecided = selected[block]
+        base, first_row = _read_rows(inputs, BASE_INDEX, name, undecided), undecided[0]
         for index in inputs.indices:  # Usually the first inputs decide every row.
             order = compute_axis_index(tensor, 0, inputs.permutations[index])
             if not (held := inputs.select_held_rows(index, name, undecided)).size:
                 continue
             values = _read_rows(inputs, index, name, held if order is None else order[held])
-            is_changed = (values != _read_base_rows(inputs, index, name, held)).any(axis=1)
+            base_rows = _order_columns(inputs, index, name, base[convert_to_slice(held - first_row)])
+            is_changed = (values != base_rows).any(axis=1)
             counts[held] += is_changed
             hiding_counts[held] += is_changed & is_hiding[index]
             if not (undecided := undecided[hiding_counts[undecided] < max_count]).size:
@@ -136,7 +138,8 @@ class _HidingContext(ContextView):
         if not positions.size:
             return array
         matrix = array.reshape(aligned_rows.size, -1).astype(np.promote_types(array.dtype, np.float32), "C")
-        values = _read_base_rows(self.inputs, input_index, name, aligned_rows[positions]).astype(np.float64)
+        base_rows = _read_rows(self.inputs, BASE_INDEX, name, aligned_rows[positions])
+        values = _order_columns(self.inputs, input_index, name, base_rows).astype(np.float64)
         if (is_rounded := self.rounded[name][aligned_rows[positions]]).any():
             changes = matrix[positions[is_rounded]] - values[is_rounded]
             values[is_rounded] += round_changes(changes, len(tensor.shape) < 2)

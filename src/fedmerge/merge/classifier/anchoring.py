@@ -148,7 +148,7 @@ class _SimulatedSamples:
         return np.sort(gaps)
 
     def find_recognized(self, head: Head, classes: Array, samples: Array | None = None) -> Array:
-        """Return the ``samples``, by default of all, whose label has a larger logit than other ``classes``."""
+        """Return the ``samples``, by default of all, whose label's logit exceeds those of ``classes``."""
         samples = np.arange(self._labels.size) if samples is None else samples
         leads = self._compute_leads(head, classes, self._compute_label_logits(head), samples, 0, True)
         return np.asarray(samples[leads < 0])

@@ -26,7 +26,6 @@ from fedmerge.merge.kernels.float_gemm import multiply_by_transpose
 from fedmerge.merge.kernels.floats import sum_floats, sum_rows
 from fedmerge.merge.parallel import (
     MIN_PARALLEL_ELEMENT_COUNT,
-    iterate_in_parallel,
     map_equal_parts,
     map_in_parallel,
 )
@@ -104,9 +103,7 @@ def read_statistics(
     inputs = replace(inputs, permutations=permutations)
     indices, members = sorted({read.input_index for read in list_classifier_reads(inputs.plan, layer)}), []
     read_member, size = partial(read_class_statistics, inputs, layer), inputs.plan.spec.feature_count
-    for index, statistics in zip(
-        indices, iterate_in_parallel(read_member, indices, size * size), strict=True
-    ):
+    for index, statistics in zip(indices, map_in_parallel(read_member, indices, size * size), strict=True):
         if statistics.classes.size and is_trusted[index]:
             counts = round_counts(statistics.frequencies * read_sample_count(inputs, index))
             counts = np.minimum(counts, parameters.max_sample_count)

@@ -24,7 +24,7 @@ from fedmerge.merge.kernels.cholesky import divide_by_damped
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
 from fedmerge.merge.kernels.transposition import read_contiguous_rows
-from fedmerge.merge.parallel import iterate_in_parallel, map_in_parallel
+from fedmerge.merge.parallel import iterate_in_parallel
 from fedmerge.merge.permutation import compute_column_index
 from fedmerge.merge.shares import MAX_SIZE_WEIGHT, normalize_weights
 
@@ -166,7 +166,7 @@ def _compute_center_deviations(
         low_rank_part = multiply_matrices(multiply_matrices(center[None], input_basis.T), output_basis)
         return np.asarray(slopes * center[base_units] + low_rank_part[0] + offset)
 
-    centers = np.array(map_in_parallel(map_center, members, center.size**2), np.float32)
+    centers = np.array(list(iterate_in_parallel(map_center, members, center.size**2)), np.float32)
     shares = np.array([normalize_weights([member.share for member in members])], np.float32)
     centers -= multiply_matrices(shares, centers)
     deviations: Array = np.sqrt(multiply_matrices(shares, np.square(centers)))
