@@ -109,7 +109,6 @@
 | An average of Lightning checkpoints has the wrong class order | `tests/integrations/test_lightning_evidence.py::test_average_of_checkpoints_is_uploaded_under_the_right_names` |
 | A script's own `state_dict` has the catalog's rows | `tests/integrations/test_lightning_evidence.py::test_state_dictionary_that_the_script_saves_itself_follows_its_labels` |
 | `save_pretrained` in a round has the catalog's rows | `tests/integrations/test_transformers_evidence.py::test_copy_of_the_model_that_a_callback_saves_follows_the_labels` |
-| A stream's epoch that exceeds `max_time` is never uploaded | `tests/integrations/test_lightning_evidence.py::test_epoch_of_a_stream_that_exceeds_the_time_limit_is_uploaded_by_a_later_job` |
 | A rejected training of SDK 0.4.0 is uploaded again | No test. It needs two releases. |
 | An export is not replaced atomically | `tests/torch/test_deployed_model.py::test_interrupted_export_leaves_a_complete_export` |
 

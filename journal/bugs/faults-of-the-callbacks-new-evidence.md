@@ -9,4 +9,5 @@
 | A script's own callback named `EarlyStopping` raised `KeyError`. | Callbacks were recognised by name. | The package counts too. | `test_callback_of_the_script_may_have_the_name_of_a_built_in_one` |
 | A reused `Timer` ended the second round before its first step. | It kept the first round's time. | Each round resets it. | `test_reused_timer_gives_each_round_its_whole_time` |
 
-Two more finds stay open, with expected failures: `save_pretrained` of another model than `Trainer`'s own, and a stream whose epoch exceeds `max_time`.
+Two more finds stay open, with expected failures: `save_pretrained` of another model than `Trainer`'s own, and a stream whose epoch exceeds `max_time`,
+which was [fixed later](stream-epoch-exceeds-max-time.md).

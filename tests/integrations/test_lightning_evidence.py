@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import math
 
 import lightning
 import pytest
@@ -314,7 +315,6 @@ def test_callback_of_the_script_may_have_the_name_of_a_built_in_one(federation, 
     assert callback.receipt.round == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each job starts the stream's epoch again.")
 def test_epoch_of_a_stream_that_exceeds_the_time_limit_is_uploaded_by_a_later_job(federation, tmp_path):
     class Stream(torch.utils.data.IterableDataset):
         def __iter__(self):
@@ -329,6 +329,31 @@ def test_epoch_of_a_stream_that_exceeds_the_time_limit_is_uploaded_by_a_later_jo
         return callback.receipt
 
     assert any(run_script() for _ in range(3))
+
+
+@pytest.mark.parametrize("hour_count", [2, 5, 7])
+def test_jobs_train_each_batch_of_a_stream_once_per_epoch(federation, tmp_path, hour_count):
+    batches, trained_indices = list(LOADER), []
+
+    class Stream(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return iter(batches)
+
+    class RecordingModule(Module):
+        def training_step(self, batch):
+            trained_indices.extend(i for i, item in enumerate(batches) if item[0].equal(batch[0]))
+            return super().training_step(batch)
+
+    expected_indices, receipts = [*range(len(batches))] * 2, []
+    for _ in range(math.ceil(len(expected_indices) / hour_count)):
+        last = callbacks.ModelCheckpoint(tmp_path / "checkpoints", save_last=True)
+        timer = StepTimer({"hours": hour_count})
+        trainer, callback = create_trainer(tmp_path, federation.paths[0], last, timer, max_epochs=2)
+        loader = torch.utils.data.DataLoader(Stream(), batch_size=None)
+        trainer.fit(RecordingModule(), loader, ckpt_path="last")
+        receipts.append(callback.receipt)
+    assert trained_indices == expected_indices
+    assert receipts[-1] and not any(receipts[:-1])
 
 
 def test_reused_timer_gives_each_round_its_whole_time(federation, tmp_path):

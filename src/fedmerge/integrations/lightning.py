@@ -1,5 +1,6 @@
 """A federation's round around Lightning's ``Trainer.fit``."""
 
+import time
 from collections.abc import Callable
 from functools import partial
 from importlib import import_module
@@ -24,6 +25,7 @@ from fedmerge.integrations.lightning_checkpoints import (
     iterate_checkpoint_paths,
     read_checkpoint_file,
     reopen_epoch,
+    skip_trained_batches,
 )
 from fedmerge.integrations.lightning_model import has_gradient, list_model_names, refuse_other_model
 from fedmerge.integrations.script_round import MemberSource, ScriptRound
@@ -194,6 +196,14 @@ class MemberCallback(Callback):
             trainer.fit_loop.on_run_start()
             trainer.fit_loop.on_run_end()
         return result
+
+    def on_train_start(self, trainer: Any, pl_module: Any) -> None:
+        """The skip does not count toward ``max_time``, or it could leave a job no time to train."""
+        if self._is_resumed:
+            start_time = time.monotonic()
+            skip_trained_batches(trainer)
+            for timer in list_callbacks(trainer, "Timer"):
+                timer._offset -= time.monotonic() - start_time
 
     def on_train_end(self, trainer: Any, pl_module: Any) -> None:
         self._has_train_end = True

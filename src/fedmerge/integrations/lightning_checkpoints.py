@@ -1,6 +1,7 @@
 """Lightning's checkpoints in a round: the script's own rows, with the catalog's beside them."""
 
 import copy
+import math
 import warnings
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -68,6 +69,21 @@ def reopen_epoch(checkpoint: dict[str, Any]) -> None:
     """Lightning counts an epoch that ``should_stop`` has cut short, and would resume after its end."""
     for counts in checkpoint["loops"]["fit_loop"]["epoch_progress"].values():
         counts["processed"] = counts["completed"] = counts["started"] - 1
+
+
+def skip_trained_batches(trainer: Any) -> None:
+    """Lightning starts a stream again in a resumed epoch, so shorter jobs would never end that epoch.
+
+    It counts the batches of a loader with a length, and restores the position of one with a ``state_dict``.
+    """
+    loop = trainer.fit_loop
+    progress, fetcher = loop.epoch_loop.batch_progress, loop._data_fetcher
+    is_stream = trainer.num_training_batches == math.inf and not loop._combined_loader._state_dicts()
+    if is_stream and trainer.max_epochs > 0 and loop.restarted_mid_epoch and not progress.is_last_batch:
+        fetched_count = fetcher.fetched
+        for _ in range(progress.current.processed):
+            next(fetcher, None)
+        fetcher.fetched = fetched_count  # The epoch's loop adds the trained batches itself.
 
 
 def read_checkpoint_file(connector: Any, module: nn.Module, *args: Any, **options: Any) -> None:
