@@ -5,7 +5,7 @@
 
 | State | Count |
 | --- | --- |
-| Open, with a strict `xfail` test | 58 |
+| Open, with a strict `xfail` test | 56 |
 | Open, without a test | 13 |
 | Limits | 26 |
 
@@ -29,7 +29,6 @@
 | A restore does not wait for a slow voter | `tests/recovery/test_diverged_sources.py::test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored` |
 | Version numbers recur without logs | `tests/known_issues/test_outdated_state.py::test_version_numbers_increase_after_two_restores_of_one_backup_without_logs` |
 | A restore that loses every version stops members | `tests/torch/test_member_lifecycle.py::test_loop_outlasts_a_restore_that_loses_every_version` |
-| An earlier backup of the same history counts as diverged | `tests/recovery/test_source_selection.py::test_backup_whose_audit_entry_has_moved_to_a_history_page_has_not_diverged` |
 | Evidence calls a cancelled upload lost | `tests/known_issues/test_lost_data.py::test_evidence_does_not_call_a_cancelled_upload_lost_after_a_restore` |
 | A rejection without digests excuses any receipt | `tests/known_issues/test_outdated_state.py::test_rejection_without_digests_excuses_no_other_receipt` |
 

@@ -1,10 +1,14 @@
 """A recovery takes no log of another history for a later state, or for proof."""
 
 import shutil
+from dataclasses import replace
 
 import pytest
 
+from fedmerge.metadata.backup_file import decode_backup, encode_backup
 from tests.archive.support import destroy_all_disks, run_archive_command, wait_until_archived
+from tests.end_to_end.test_deletion import list_keys
+from tests.end_to_end.test_history_pages import ROUND_COUNT
 from tests.support.commands import assert_command_fails
 from tests.support.federations import start_federation
 from tests.support.restores import (
@@ -18,6 +22,7 @@ from tests.support.restores import (
     start_metadata_only,
     wait_until_logged,
 )
+from tests.support.waiting import wait_until
 
 
 @pytest.mark.parametrize("kind", ["backup", "archive"])
@@ -59,6 +64,26 @@ def test_logs_of_an_earlier_restore_do_not_override_a_later_source(start_cluster
     assert_refused(federation.clients["member-03"])
     assert operator.replay_on_cluster(version.number) == version.model_digest
     assert restore_backup(cluster)["is_complete"]
+
+
+def test_logs_continue_an_earlier_backup_whose_audit_entry_they_have_in_a_page(start_cluster, tmp_path):
+    cluster, path = start_cluster(node_count=2), tmp_path / "backup"
+    federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=100)
+    earlier_keys = set(list_keys(cluster, "audit/"))
+    federation.operator.approve_version(federation.run_round().number)
+    (approval_key,) = set(list_keys(cluster, "audit/")) - earlier_keys
+    run_cluster_command(cluster, "backup", "--output", path)
+    run_cluster_command(cluster, "finish-backup", path)
+    # As after a recovery by release 0.4.0, only the records relate such a backup to the logs.
+    path.write_bytes(encode_backup(replace(decode_backup(path.read_bytes(), "The backup"), revision=0)))
+    versions = [federation.run_round() for _ in range(ROUND_COUNT)]
+    federation.operator.change_retention(keep_inputs=1, keep_versions=5)
+    wait_until(lambda: not list_keys(cluster, approval_key), "the first history page")
+    federation.operator.change_federation(deadline_seconds=1800)
+    wait_until_logged(cluster, "federation_changed")
+
+    assert restore_backup(cluster, path)["is_complete"]
+    assert federation.operator.get_latest_version() == versions[-1]
 
 
 def test_repeated_force_quorum_takes_the_logs_that_the_first_one_lacked(start_cluster, tmp_path):

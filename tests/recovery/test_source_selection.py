@@ -194,12 +194,29 @@ def test_records_decide_where_an_earlier_release_has_recorded_no_ancestry(log_ep
     assert isinstance(select_source([diverged, *logs]), Divergence)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Without ancestry, every audit key must match.")
 def test_backup_whose_audit_entry_has_moved_to_a_history_page_has_not_diverged():
     key, entry = get_audit_key("a"), AuditEntry(time=datetime.fromtimestamp(0, UTC), action="inputs_pruned")
     snapshot = Snapshot({key.path: Entry(key.path, key.encode_record(entry), 1)}, 10, 0.0)
     backup = Source("backup", StateSummary.from_snapshot(snapshot), NODES, 2)
     assert isinstance(select_source([backup, *create_logs(Epoch(number=5), 3, "z")]), Selection)
+
+
+@pytest.mark.parametrize(
+    ("action", "page_time", "expected"),
+    [
+        ("version_approved", 3.0, Selection),
+        ("version_approved", 1.0, Divergence),
+        ("version_approved", 0.0, Divergence),
+        ("member_removed", 3.0, Divergence),
+    ],
+)
+def test_logs_may_lack_only_a_routine_audit_entry_that_precedes_their_last_page(action, page_time, expected):
+    key, entry = get_audit_key("a"), AuditEntry(time=datetime.fromtimestamp(2, UTC), action=action)
+    snapshot = Snapshot({key.path: Entry(key.path, key.encode_record(entry), 1)}, 10, 0.0)
+    backup = Source("backup", StateSummary.from_snapshot(snapshot), NODES, 2)
+    logs = create_logs(Epoch(number=5), 3, "z")
+    logs = [replace(log, state=replace(log.state, page_time=page_time)) for log in logs]
+    assert isinstance(select_source([backup, *logs]), expected)
 
 
 def test_epoch_without_ancestors_is_stored_as_in_release_0_4_0():

@@ -150,7 +150,9 @@ def _describe_log(config: NodeConfig, node_name: str, log: LogSummary) -> Source
     version_numbers = collect_version_numbers(log.federations)
     return Source(
         kind="log",
-        state=StateSummary(epoch, log.position[1], log.time, log.audit_keys, version_numbers),
+        state=StateSummary(
+            epoch, log.position[1], log.time, log.audit_keys, version_numbers, page_time=log.page_time
+        ),
         nodes=log.nodes,
         required_log_count=get_required_log_count(config, log.nodes),
         node_name=node_name,

@@ -15,8 +15,10 @@ from fedmerge.metadata.commit_log import LogContent, mark_superseded, read_log
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.metadata.snapshots import Epoch, Position
 from fedmerge.node.config import NodeConfig
+from fedmerge.rounds.history.pages import AUDIT_PAGE_PREFIX
 from fedmerge.rounds.keys import FEDERATION_PREFIX
 from fedmerge.rounds.records import Federation
+from fedmerge.rounds.recovery.ancestry import find_page_time
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +28,10 @@ SUPERSEDE_PATH = LOG_PATH + "/supersede"
 
 
 class LogSummary(Schema):
-    """``audit_keys`` relate the log to states of earlier releases. A node of 0.4.0 sends no ``epoch``."""
+    """``audit_keys`` and ``page_time`` relate the log to states of earlier releases.
+
+    A node of 0.4.0 sends no ``epoch`` and no ``page_time``.
+    """
 
     cluster_id: str
     position: Position
@@ -37,6 +42,7 @@ class LogSummary(Schema):
     federations: list[Federation]
     audit_keys: frozenset[str]
     epoch: Epoch | None = None
+    page_time: float | None = None
 
 
 class DiskReport(Schema):
@@ -67,7 +73,7 @@ def read_logged_nodes(config: NodeConfig) -> list[NodeRecord]:
 
 def create_disk_report(config: NodeConfig) -> DiskReport:
     summary = None
-    if content := read_intact_log(config, (NODE_PREFIX, FEDERATION_PREFIX)):
+    if content := read_intact_log(config, (NODE_PREFIX, FEDERATION_PREFIX, AUDIT_PAGE_PREFIX)):
         snapshot = content.snapshot
         summary = LogSummary(
             cluster_id=snapshot.epoch.cluster_id,
@@ -80,6 +86,7 @@ def create_disk_report(config: NodeConfig) -> DiskReport:
             federations=[f for f in snapshot.list_records(FEDERATION_PREFIX, Federation) if not f.is_deleted],
             audit_keys=frozenset(key for key in snapshot.entries if key.startswith(AUDIT_PREFIX)),
             epoch=snapshot.epoch,
+            page_time=find_page_time(snapshot),
         )
     replica_names = frozenset(path.name for path in config.data_directory.glob("chunks/chunks/*"))
     return DiskReport(node=config.name, log=summary, replica_names=replica_names)

@@ -15,6 +15,18 @@ from fedmerge.metadata.store import Entry
 from fedmerge.rounds.keys import FederationKeys
 
 AUDIT_PAGE_PREFIX = "audit-pages/"
+# The actions of an ordinary round, which pages take. Recoveries read the others, and cannot read objects.
+ROUTINE_ACTIONS = frozenset(
+    {
+        "classes_added",
+        "classes_restored",
+        "classes_retired",
+        "inputs_pruned",
+        "training_config_changed",
+        "version_approved",
+        "versions_removed",
+    }
+)
 
 
 class VersionPage(StoredRecord):

@@ -6,25 +6,13 @@ from typing import NamedTuple
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.metadata.store import MAX_TRANSACTION_OPERATIONS, Entry
 from fedmerge.protocol.operator_messages import AuditEntry
+from fedmerge.rounds.history.pages import ROUTINE_ACTIONS
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import CleanupCursor, Federation, Upload, Version
 from fedmerge.rounds.removal.kept_versions import find_kept_versions
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.retention import Retention
 from fedmerge.storage.object_index import build_tombstone_entry
-
-# The actions of an ordinary round. Recoveries read the others, and cannot read objects.
-_ROUTINE_ACTIONS = frozenset(
-    {
-        "classes_added",
-        "classes_restored",
-        "classes_retired",
-        "inputs_pruned",
-        "training_config_changed",
-        "version_approved",
-        "versions_removed",
-    }
-)
 
 
 class Selection(NamedTuple):
@@ -76,7 +64,7 @@ async def select_entries(
     def is_routine(entry: Entry) -> bool:
         audited = AuditEntry.decode_stored(entry.value)
         is_old = audited.federation == federation.public_name and audited.time < boundary.published_at
-        return is_old and audited.action in _ROUTINE_ACTIONS
+        return is_old and audited.action in ROUTINE_ACTIONS
 
     audit_entries = list(filter(is_routine, (await repository.store.list_prefix(AUDIT_PREFIX)).entries))
     return Selection(tuple(sorted(selected_numbers)), entries, audit_entries)
