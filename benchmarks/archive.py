@@ -102,6 +102,7 @@ def wait_until_archived(federation):
 
 
 def measure_backlog(cluster, federation, updates, url):
+    federation.operator.change_federation(quorum=3, deadline_seconds=1)  # From the second round on.
     figures, verification = run_round(cluster, federation, updates), {}
     run_archive_command(cluster, "configure", url)
     figures |= cluster.measure_costs("copy", lambda: wait_until_archived(federation))
@@ -109,7 +110,6 @@ def measure_backlog(cluster, federation, updates, url):
         "verify", lambda: verification.update(run_archive_command(cluster, "verify"))
     )
     assert verification["verified_object_count"] > len(updates)
-    federation.operator.change_federation(quorum=3, deadline_seconds=1)
     clients = list(federation.clients.values())[:3]
     receipts = [client.upload(federation.create_update(seed, 1)) for seed, client in enumerate(clients)]
     clients[0].wait_for_version(receipts[0], _TIMEOUT_SECONDS)

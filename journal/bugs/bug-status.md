@@ -179,6 +179,7 @@
 Each file names its tests. A case that remains is among the open bugs.
 
 - [A refused `archive configure` left a wrong key, and upper-case keys were refused](archive-key-file.md)
+- [An archive segment named a model before its copy had ended](archive-names-uncopied-objects.md)
 - [Ordinary faults of the archive's storage stopped it, or went unnoticed](archive-storage-faults.md)
 - [Files that only the archive has were misreported or unreadable](archived-files-misreported.md)
 - [Attachments could publish other systems' secrets](attachments-with-foreign-secrets.md)
@@ -216,6 +217,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [An outdated cluster deleted later versions from the archive and the disks](outdated-cluster-deletes-from-the-archive.md)
 - [A second job's update entered the next round](overlapping-job-fills-next-round.md)
 - [The cluster overstated what it survives](overstated-fault-tolerance.md)
+- [An earlier backup of the same history counted as diverged](paged-audit-entry-counts-as-divergence.md)
 - [A history page took the tombstones of a later erasure](page-moves-erasure-tombstones.md)
 - [A recovery understated its losses](recovery-understated-its-losses.md)
 - [A refitted model had the previous preprocessing](refitted-model-with-previous-preprocessing.md)
@@ -234,6 +236,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [Requests for a second admin were evicted, or matched other values](second-admin-requests.md)
 - [A reference file of few samples lowered the accuracy](small-reference-file.md)
 - [A version changed between its selection and its use](stale-version-selection.md)
+- [Lightning never finished a stream's epoch that exceeded `max_time`](stream-epoch-exceeds-max-time.md)
 - [A throttled store loaded a withdrawn version](throttling-taken-for-outage.md)
 - [A new training configuration stopped members for good](training-config-change-traps-members.md)
 - [Rollbacks, cancellations and restores ended `iterate_rounds`](unattended-loop-ends.md)

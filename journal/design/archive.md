@@ -5,6 +5,7 @@ Retention could bound the disks only by deleting what a replay needs.
 
 A first draft was written without being run. Its metadata format and S3 backend stayed. Its restore, its record of
 archived objects and its treatment of deletions were replaced, for the reasons below. No two designs were timed against each other.
+Since then, [segments wait for their objects](../bugs/archive-names-uncopied-objects.md), and [the copies overlap](archive-throughput.md).
 
 ## Metadata
 

@@ -25,5 +25,5 @@ Only the chosen options were built, so this entry has no measurements.
 
 ## Not done
 
-An archived segment still names a model or an input before its copy is complete, because a revocation must not wait for a model. A restore
+An archived segment names an object that [cannot be copied](../bugs/archive-names-uncopied-objects.md). A restore
 then declares that file lost. A backup names offloaded files, which only the archive has.

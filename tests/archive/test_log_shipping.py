@@ -36,7 +36,7 @@ async def shipping(directory_url, tmp_path):
         await archive.prepare_location()
         await archive.write_identity(record.identity)
         async with SqliteStore(tmp_path / "metadata.sqlite") as store:
-            shipper = LogShipper(store, archive, record, 0, lambda: 1.0, skip_step, skip_step)
+            shipper = LogShipper(store, archive, record, 0, lambda: 1.0, lambda _: False, skip_step)
             yield archive, shipper, ship_value
 
 

@@ -7,6 +7,9 @@ from pathlib import Path
 
 from fedmerge.formats.files import create_directory, sync_directory, write_file_durably
 
+THREAD_COUNT = 32
+"""The number of concurrent calls on one backend. Most of them wait for a round trip."""
+
 
 class Backend(ABC):
     """Names are relative paths. A failure is an ``OSError``, and an absent file a ``FileNotFoundError``.

@@ -7,8 +7,8 @@ can stand in for another.
 import asyncio
 import os
 import re
+import threading
 from collections.abc import AsyncIterator, Callable, Iterator
-from functools import cached_property
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -17,10 +17,11 @@ from urllib.parse import unquote
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from fedmerge.archive.backend import Backend, DirectoryBackend
+from fedmerge.archive.backend import THREAD_COUNT, Backend, DirectoryBackend
 from fedmerge.concurrency import BoundedThreadPool
 from fedmerge.errors import IntegrityError, NotFoundError, UnavailableError
 from fedmerge.formats.schema import StoredRecord
+from fedmerge.metadata.batching import ReadBatcher
 from fedmerge.metadata.snapshots import Epoch
 from fedmerge.protocol.archive_messages import ArchiveSettings
 
@@ -31,7 +32,6 @@ _OBJECT_ID_PATTERN = re.compile(r"[0-9a-f]{32}")  # A file server can add entrie
 _IDENTITY_NAME = "identity"
 _FORMAT_BYTE = b"\x01"
 _HEADER_BYTES = 13
-_THREAD_COUNT = 8
 _TIMEOUT_SECONDS = 300.0  # For a mount that hangs. The S3 client has shorter timeouts.
 
 
@@ -63,7 +63,10 @@ class Archive:
     def __init__(self, settings: ArchiveSettings) -> None:
         self.settings = settings
         self._cipher = AESGCM(bytes.fromhex(settings.key))
-        self._threads = BoundedThreadPool(_THREAD_COUNT, "archive")
+        self._created_backend: Backend | None = None
+        self._backend_lock = threading.Lock()
+        self._threads = BoundedThreadPool(THREAD_COUNT, "archive")
+        self._identity_batcher = ReadBatcher[None, Identity](lambda _: self.read_identity())
 
     def close(self) -> None:
         self._threads.close()
@@ -79,7 +82,7 @@ class Archive:
 
     async def check_identity(self, expected: Identity) -> None:
         """Raise if the directory is not mounted, or if another cluster has taken over the archive."""
-        if await self.read_identity() != expected:
+        if await self._identity_batcher.submit_request(None) != expected:
             message = f"Another cluster now writes to the archive {self.settings.url}."
             raise UnavailableError("archive_unavailable", message)
 
@@ -87,7 +90,8 @@ class Archive:
         def encrypt_and_write() -> None:
             nonce = os.urandom(_HEADER_BYTES - 1)
             ciphertext = self._cipher.encrypt(nonce, content, _FORMAT_BYTE + name.encode())
-            self._backend.write_file(name, _FORMAT_BYTE + nonce + ciphertext)
+            # Unlike ``+``, ``join`` releases the GIL for the copy.
+            self._backend.write_file(name, b"".join((_FORMAT_BYTE, nonce, ciphertext)))
 
         await self._run_call(encrypt_and_write)
 
@@ -132,8 +136,13 @@ class Archive:
     async def delete_object(self, object_id: str) -> None:
         await self._run_call(lambda: self._backend.delete_directory(f"{OBJECT_DIRECTORY}/{object_id}"))
 
-    @cached_property
+    @property
     def _backend(self) -> Backend:
+        with self._backend_lock:  # Otherwise each thread of a first burst would create an S3 client.
+            self._created_backend = self._created_backend or self._create_backend()
+            return self._created_backend
+
+    def _create_backend(self) -> Backend:
         if self.settings.s3 is None:
             return DirectoryBackend(Path(unquote(self.settings.url.removeprefix("file://"))))
         from fedmerge.archive.s3 import S3Backend  # Only a node with such an archive loads boto3.

@@ -13,14 +13,14 @@ from botocore.exceptions import BotoCoreError, ClientError
 from botocore.parsers import ResponseParserError
 from urllib3.exceptions import HTTPError
 
-from fedmerge.archive.backend import Backend
+from fedmerge.archive.backend import THREAD_COUNT, Backend
 from fedmerge.protocol.archive_messages import S3Access
 
 _CONFIG = Config(
     connect_timeout=5,
     read_timeout=20,
     retries={"mode": "standard", "total_max_attempts": 2},
-    max_pool_connections=16,
+    max_pool_connections=THREAD_COUNT,
     defaults_mode="standard",
     ignore_configured_endpoint_urls=True,
     # Many other servers lack Amazon's trailing checksums. Each file has an authentication tag.

@@ -2,6 +2,9 @@
 
 Segments are never modified, so two coordinators that overlap only write alternative chains. A snapshot has
 two files, because no object can be attributed without it.
+
+A segment waits for the objects that it names. A *revocation file* precedes it with those of its changes that
+can revoke a token or an approval. It is no part of a chain, and a snapshot supersedes it like a segment.
 """
 
 import asyncio
@@ -15,10 +18,11 @@ from fedmerge.archive.files import Archive
 from fedmerge.errors import IntegrityError, NotFoundError
 from fedmerge.metadata.backup_file import decode_backup, encode_backup
 from fedmerge.metadata.snapshots import Position, Snapshot
-from fedmerge.metadata.store import Changes
+from fedmerge.metadata.store import Changes, Entry
 
 _DIRECTORY = "log"
 _COPY_SUFFIX = ".copy"
+_REVOCATION_SUFFIX = ".revocations"
 _NAME_PATTERN = re.compile(rf"([0-9]+)-([0-9]+)-([0-9]+)(?:{re.escape(_COPY_SUFFIX)})?")
 
 
@@ -93,13 +97,48 @@ async def erase_old_versions(archive: Archive) -> None:
 
 
 async def write_segment(archive: Archive, segment: Segment, changes: Changes, now: float) -> int:
-    """Return the size of the content: a JSON line with the deleted keys, and a backup of the written ones."""
-    written = {key: entry for key, entry in changes.entries.items() if entry}
-    content = json.dumps(sorted(changes.entries.keys() - written.keys())).encode() + b"\n"
-    content += await asyncio.to_thread(encode_backup, Snapshot(written, changes.revision, now))
+    """Return the size of the content."""
+    content = await _encode_changes(changes, now)
     for name in segment.file_names:
         await archive.write_file(name, content)
     return len(content)
+
+
+async def write_revocations(archive: Archive, epoch_number: int, changes: Changes, now: float) -> str:
+    """Return the file's name. ``changes`` has each such key that has changed since the last segment."""
+    name = Segment(epoch_number, changes.revision - 1, changes.revision).name + _REVOCATION_SUFFIX
+    await archive.write_file(name, await _encode_changes(changes, now))
+    return name
+
+
+async def read_revocations(archive: Archive, snapshot: Snapshot) -> Snapshot | None:
+    """Return ``snapshot`` with the changes of the latest intact revocation file, if one is later."""
+    names = [name for name in await archive.list_directory(_DIRECTORY) if name.endswith(_REVOCATION_SUFFIX)]
+    matches = (_NAME_PATTERN.fullmatch(name.removesuffix(_REVOCATION_SUFFIX)) for name in names)
+    for segment in sorted((Segment(*map(int, m.groups())) for m in matches if m), reverse=True):
+        if segment.position > snapshot.position:
+            with suppress(IntegrityError, NotFoundError):
+                content = await archive.read_file(segment.name + _REVOCATION_SUFFIX)
+                return await _apply_changes(snapshot.entries.copy(), segment, content)
+    return None
+
+
+async def _encode_changes(changes: Changes, now: float) -> bytes:
+    """Return a JSON line with the deleted keys, and a backup of the written ones."""
+    written = {key: entry for key, entry in changes.entries.items() if entry}
+    content = json.dumps(sorted(changes.entries.keys() - written.keys())).encode() + b"\n"
+    return content + await asyncio.to_thread(encode_backup, Snapshot(written, changes.revision, now))
+
+
+async def _apply_changes(entries: dict[str, Entry], segment: Segment, content: bytes) -> Snapshot:
+    """Modify ``entries`` by the result of ``_encode_changes``."""
+    deleted_keys, _, backup = content.partition(b"\n")
+    # The revisions of a decoded backup are indices. The offset keeps the order across the segments.
+    written = await asyncio.to_thread(decode_backup, backup, segment.name, segment.start_revision << 32)
+    for key in json.loads(deleted_keys):
+        entries.pop(key, None)
+    entries.update(written.entries)
+    return Snapshot(entries, written.revision, written.time)
 
 
 async def read_metadata(archive: Archive) -> tuple[Snapshot, str | None]:
@@ -132,18 +171,12 @@ async def _read_chain(archive: Archive, chain: list[Segment]) -> tuple[Snapshot,
     snapshot: Snapshot | None = None
     for segment in chain:
         try:
-            deleted_keys, _, content = (await _read_segment(archive, segment)).partition(b"\n")
+            content = await _read_segment(archive, segment)
         except (IntegrityError, NotFoundError) as error:
             if snapshot is None:
                 raise
             return snapshot, error.message
-        # The revisions of a decoded backup are indices. The offset keeps the order across the segments.
-        written = await asyncio.to_thread(decode_backup, content, segment.name, segment.start_revision << 32)
-        entries = snapshot.entries if snapshot else {}
-        for key in json.loads(deleted_keys):
-            entries.pop(key, None)
-        entries.update(written.entries)
-        snapshot = Snapshot(entries, written.revision, written.time)
+        snapshot = await _apply_changes(snapshot.entries if snapshot else {}, segment, content)
     if snapshot is None:
         raise NotFoundError("archive_file_missing", f"The archive {archive.settings.url} has no snapshot.")
     return snapshot, None

@@ -17,11 +17,14 @@ from fedmerge.errors import (
 )
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MetadataStore
+from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.records import StoredObject
 from fedmerge.storage.replica_file import verify_payload
 
 _PROBE_TIMEOUT_SECONDS = 5.0
 _PROBE_LIFETIME_SECONDS = 10.0
+_FETCH_BUFFER_BYTES = 128 * 2**20
+_FETCH_QUEUE_TIMEOUT_SECONDS = 300.0
 
 
 def list_live_holders(membership: Membership, stored_object: StoredObject, index: int) -> list[str]:
@@ -51,6 +54,7 @@ class ArchiveSource:
         self._store = store
         self._archive: Archive | None = None
         self._probed_archive: Archive | None = None  # Its threads do not wait behind transfers.
+        self._fetch_budget = MemoryBudget(_FETCH_BUFFER_BYTES, _FETCH_QUEUE_TIMEOUT_SECONDS, 1.0)
         self._probe_archive = alru_cache(1, ttl=_PROBE_LIFETIME_SECONDS)(self._read_identity)
 
     def close(self) -> None:
@@ -98,7 +102,8 @@ class ArchiveSource:
         """Return a chunk of an object that has an ``archive_id``, or raise ``UnavailableError``."""
         try:
             archive, _ = await self.open_archive(stored_object.archive_id)
-            return await read_archived_chunk(archive, stored_object, index)
+            async with self._fetch_budget.reserve_bytes("", stored_object.chunks[index].size):
+                return await read_archived_chunk(archive, stored_object, index)
         except (IntegrityError, NotFoundError, UnavailableError) as error:
             # Members receive this message, so it omits the archive's URL.
             raise UnavailableError(

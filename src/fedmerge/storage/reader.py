@@ -66,6 +66,10 @@ class ChunkReader:
         load = partial(self._load_chunk, stored_object, index)
         return await self._cache.get_or_load((stored_object.object_id, index), load)
 
+    async def open_background_chunk(self, stored_object: StoredObject, index: int) -> memoryview:
+        """Like ``open_chunk``, but it fills no cache, and does not count as the node's activity."""
+        return (await self._load_chunk(stored_object, index))[0]
+
     async def open_uncached_chunk(
         self, stored_object: StoredObject, index: int, must_verify: bool
     ) -> ChunkFile | memoryview:
@@ -198,7 +202,7 @@ class ChunkReader:
                     stored_object = (await read_entry(self._store, stored_object.object_id)).stored_object
             if not stored_object.archive_id or list_live_holders(self._membership, stored_object, index):
                 raise
-        # Outside the budget, which an archive that hangs would exhaust. Its threads bound the memory.
+        # Outside the budget, which an archive that hangs would exhaust. The source has its own.
         return await self._archive.fetch_chunk(stored_object, index)
 
     async def _fetch_chunk(

@@ -147,9 +147,12 @@ class ReplicaAccess:
         """Note work for a member or a merge. Low-priority copies wait until there has been none."""
         self._last_activity_time = time.monotonic()
 
+    def get_idle_seconds(self) -> float:
+        return time.monotonic() - self._last_activity_time
+
     @property
     def is_idle(self) -> bool:
-        return time.monotonic() - self._last_activity_time >= self._settings.third_replica_idle_seconds
+        return self.get_idle_seconds() >= self._settings.third_replica_idle_seconds
 
     def require_idle(self) -> None:
         if not self.is_idle:

@@ -77,6 +77,8 @@ class StorageService:
         membership.get_backlog_bytes = lambda: budget.used_bytes + self._access.buffered_bytes
         self.archive_source = ArchiveSource(metadata)
         self._reader = ChunkReader(metadata, self._access, membership, self.archive_source, settings)
+        self.open_background_chunk = self._reader.open_background_chunk
+        self.get_idle_seconds = self._access.get_idle_seconds
         writer = ChunkWriter(self._access, membership, targets, settings)
         self._replicator = Replicator(self._access, writer, targets, membership, peers, budget)
         self._repairer = Repairer(

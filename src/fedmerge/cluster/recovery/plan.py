@@ -43,7 +43,8 @@ class RecoveryPlan:
     """``snapshot`` is the state of ``selection``, and ``parent`` describes it for the next epoch.
 
     ``reports`` and the ``logs`` of this cluster are by node name. ``has_later_archive`` means that the
-    cluster's archive has changes that ``snapshot`` lacks.
+    cluster's archive has changes that ``snapshot`` lacks. ``revocations`` has later records of the
+    federations, their tokens and the operators, whose segment the archive has not received.
     """
 
     snapshot: Snapshot
@@ -53,6 +54,7 @@ class RecoveryPlan:
     selection: Selection
     ignores_logs: bool
     has_later_archive: bool
+    revocations: Snapshot | None = None
 
     @property
     def is_complete(self) -> bool:

@@ -16,20 +16,21 @@ from fedmerge.cluster.recovery.plan import RecoveryPlan, supersede_logs
 from fedmerge.cluster.recovery.used_numbers import UsedNumberFile
 from fedmerge.cluster.storage_format import ensure_formats
 from fedmerge.membership.records import build_record_writes
+from fedmerge.metadata.commit_log import LogContent
 from fedmerge.metadata.etcd import HISTORY_KEY
 from fedmerge.metadata.snapshots import EPOCH_KEY, Epoch
 from fedmerge.metadata.store import Delete, MetadataStore, Put
 from fedmerge.metadata.transactions import Actor
 from fedmerge.node.commit_log.unreached_nodes import UNREACHED_NODES_KEY, UnreachedNodes
 from fedmerge.node.config import NodeConfig
+from fedmerge.node.operators import recovery as operator_recovery
 from fedmerge.node.operators.administration import change_policy
-from fedmerge.node.operators.recovery import suspend_operators
-from fedmerge.rounds.keys import DELETION_PREFIX
+from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX
 from fedmerge.rounds.records import Deletion, Federation
 from fedmerge.rounds.recovery import continuation
 from fedmerge.rounds.recovery.continuation import Observation, RecoveryAction, UsedNumber
 from fedmerge.rounds.recovery.resending import allow_resending
-from fedmerge.rounds.recovery.suspension import Suspension, suspend_members
+from fedmerge.rounds.recovery.suspension import Suspension, apply_late_log, suspend_members
 from fedmerge.rounds.removal.cleanup import list_upload_ids
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.storage.object_index import (
@@ -104,6 +105,14 @@ async def recover_metadata(
     losses = [
         await _recover_federation(repository, plan, name, epoch, is_recent, used_numbers) for name in names
     ]
+    if plan.revocations and not plan.is_complete:
+        log = LogContent(plan.revocations, is_original=False, superseding_epoch=0)
+        await operator_recovery.apply_late_log(repository, config.name, log)
+        await apply_late_log(repository, config.name, log)
+        losses = [
+            await _update_best_version(repository, name, loss)
+            for name, loss in zip(names, losses, strict=True)
+        ]
     federations = [await repository.read_federation(name) for name in names]
     if number_file and not plan.is_complete:
         await number_file.add_numbers(
@@ -177,7 +186,9 @@ async def _suspend_operators(repository: Repository, plan: RecoveryPlan, epoch: 
         missing_logs=member_names if plan.ignores_logs else plan.missing_logs,
         required_log_count=plan.required_log_count,
     )
-    return await repository.run_transaction(partial(suspend_operators, suspension=suspension))
+    return await repository.run_transaction(
+        partial(operator_recovery.suspend_operators, suspension=suspension)
+    )
 
 
 async def _recover_federation(
@@ -203,6 +214,13 @@ async def _recover_federation(
     if not plan.is_complete:
         if not observations:
             await continuation.check_clock(repository, federation)
+        if later := plan.revocations:
+            records = later.list_records(FEDERATION_PREFIX, Federation)
+            observations += [
+                Observation(item, later.time)
+                for item in records
+                if item.id == federation.id and not item.is_deleted
+            ]
         if plan.snapshot.time:
             observations.append(Observation(federation, plan.snapshot.time))
         await continuation.skip_lost_versions(repository, name, observations, used_numbers.get(federation.id))
@@ -233,6 +251,11 @@ async def _recover_federation(
         restored_version=None if usable_number is None else recovered.get_origin(usable_number),
         best_version=None if usable_number is None else recovered.get_best_number(),
     )
+
+
+async def _update_best_version(repository: Repository, name: str, loss: FederationLoss) -> FederationLoss:
+    best_number = (await repository.read_federation(name)).get_best_number()
+    return loss if loss.last_kept_version is None else loss._replace(best_version=best_number)
 
 
 def _get_latest_number(federation: Federation) -> int | None:

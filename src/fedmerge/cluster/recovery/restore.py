@@ -9,7 +9,7 @@ from pydantic import JsonValue
 
 from fedmerge.archive.files import Archive
 from fedmerge.archive.records import ARCHIVE_KEY
-from fedmerge.archive.segments import read_metadata
+from fedmerge.archive.segments import read_metadata, read_revocations
 from fedmerge.cluster.etcd.creation import create_cluster
 from fedmerge.cluster.recovery.archived_objects import attach_archive
 from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY
@@ -56,7 +56,12 @@ async def restore_archive(
         record = snapshot.get_record(ARCHIVE_KEY)
         assert record is not None, "only a cluster with this record writes a segment"
         plan = await _prepare_restore(config, RecoveryRequest("archive", snapshot, source_name))
-        plan = replace(plan, snapshot=await attach_archive(plan.snapshot, archive, record))
+        later = await read_revocations(archive, snapshot)
+        plan = replace(
+            plan,
+            snapshot=await attach_archive(plan.snapshot, archive, record),
+            revocations=later if later and later.position > plan.snapshot.position else None,
+        )
         async with config.create_store() as store:
             report = await recover_metadata(
                 store, config, plan, "metadata_restored", ArchiveNumberFile(archive), archive=settings.url

@@ -1,11 +1,11 @@
-"""The coordinator's archiving. The metadata has its own loop, so no revocation waits for a model."""
+"""The coordinator's archiving. Each step has its own loop, so a failing one stops no other."""
 
 import asyncio
 import logging
 import math
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import closing
+from contextlib import aclosing, closing
 from functools import partial
 
 from fedmerge.archive.files import Archive
@@ -14,6 +14,7 @@ from fedmerge.concurrency import TaskSet, repeat_step
 from fedmerge.errors import FedmergeError
 from fedmerge.metadata.snapshots import EPOCH_KEY, Epoch
 from fedmerge.metadata.store import Entry, KeyUnchanged, MetadataStore, Put
+from fedmerge.node.archive.grouping_store import GroupingStore
 from fedmerge.node.archive.log_shipping import LogShipper
 from fedmerge.node.archive.object_sync import ObjectSynchronizer
 from fedmerge.node.archive.offloading import Offloader
@@ -35,7 +36,7 @@ async def maintain_archive(node: NodeContext) -> None:
         progress = await node.repository.read_record(PROGRESS_KEY) or ArchiveProgress()
         with closing(Archive(ARCHIVE_KEY.decode_record(entry.value).settings)) as archive:
             # Only one reader may follow the changes of a store object, and the commit log follows ``store``.
-            async with node.config.create_store() as own_store:
+            async with GroupingStore(node.config.create_store()) as own_store:
                 await own_store.bind_to_history()
                 if own_store.get_history_id() == store.get_history_id():
                     await _Archiver(node, own_store, archive, entry, epoch, progress).run_loops()
@@ -78,11 +79,11 @@ class _Archiver:
             record,
             epoch.number,
             self._get_time,
-            objects.copy_referenced_objects,
+            objects.copier.is_uncopyable,
             node.commit_log.wait_until_logged,
         )
         self._shipper.shipped_until = complete_until
-        self._offloader = Offloader(node, objects.object_index, record.archive_id, guard)
+        self._offloader = Offloader(node, store, objects.object_index, record.archive_id, guard)
         self._errors: dict[object, str] = {}  # By step.
         self._reported, self._report_time = progress, -math.inf
 
@@ -94,7 +95,7 @@ class _Archiver:
             self._offloader.recall_objects,
             self._offload_objects,
         )
-        async with asyncio.TaskGroup() as group:
+        async with aclosing(self._objects.copier), aclosing(self._offloader), asyncio.TaskGroup() as group:
             for step in steps:
                 group.create_task(self._repeat_and_record(step))
             group.create_task(repeat_step(self._report_progress, _POLL_INTERVAL_SECONDS))

@@ -2,23 +2,30 @@
 
 import asyncio
 import random
-from functools import partial
+from collections import Counter
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 
 from aiohttp import web
 
 from fedmerge.archive.files import Archive, format_chunk_name
-from fedmerge.concurrency import run_for_each
 from fedmerge.errors import FedmergeError, IntegrityError, NotFoundError, UnavailableError
 from fedmerge.formats.schema import Schema
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
+from fedmerge.node.archive.transfer_window import TransferWindow
+from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.archived_chunks import read_archived_chunk
 from fedmerge.storage.records import ObjectId, StoredObject
 from fedmerge.storage.service import StorageService
 
 _PATH = "/internal/archive/chunks"
-_MAX_NODE_TRANSFER_COUNT = 2  # It bounds the memory and the cores that a concurrent merge loses.
-_CHUNK_CONCURRENCY = 8
+_WINDOW_BYTES = (64 * 2**20, 512 * 2**20)  # The range for all nodes' transfers in one direction.
+_NODE_BUFFER_BYTES = 32 * 2**20
+# These bound what a round loses of a busy node's link and cores. See journal/design/archive-throughput.md.
+_BUSY_BYTES_PER_SECOND = 20e6
+_BUSY_CHUNKS_PER_SECOND = 40
+_MIN_IDLE_SECONDS = 1.0
 _TIMEOUT_SECONDS = 600.0
 
 
@@ -41,24 +48,22 @@ class ChunkTransfers:
         self._storage = storage
         self._membership = membership
         self._peers = peers
-        self._permits = asyncio.Semaphore(_MAX_NODE_TRANSFER_COUNT)
+        self._copy_window = TransferWindow(*_WINDOW_BYTES)
+        self._verification_window = TransferWindow(*_WINDOW_BYTES)
+        self._requested_bytes: Counter[str] = Counter()  # Of the unanswered requests, by node name.
+        self._budget = MemoryBudget(_NODE_BUFFER_BYTES, None, shared_fraction=1.0)
+        self._pacing_lock = asyncio.Lock()
 
     def add_routes(self, internal_app: web.Application) -> None:
         internal_app.router.add_post(_PATH, self._handle_request)
 
     async def copy_object(self, archive_id: str, stored_object: StoredObject) -> None:
         """Raise ``NotFoundError`` if the object was deleted."""
-        request_chunk = partial(self._request_chunk, archive_id, stored_object, False)
-        await run_for_each(request_chunk, range(len(stored_object.chunks)), _CHUNK_CONCURRENCY)
+        await self._request_chunks(archive_id, stored_object, is_verification=False)
 
     async def verify_object(self, archive_id: str, stored_object: StoredObject) -> list[ChunkOutcome]:
         """Read each archived chunk, and rewrite it if necessary and possible. Return those with a problem."""
-        outcomes: list[ChunkOutcome] = []
-
-        async def verify_chunk(index: int) -> None:
-            outcomes.append(await self._request_chunk(archive_id, stored_object, True, index))
-
-        await run_for_each(verify_chunk, range(len(stored_object.chunks)), _CHUNK_CONCURRENCY)
+        outcomes = await self._request_chunks(archive_id, stored_object, is_verification=True)
         return [outcome for outcome in outcomes if outcome.problem]
 
     async def write_chunk(
@@ -67,20 +72,38 @@ class ChunkTransfers:
         """Archive a chunk that no node holds, and read it back. Raise ``NotFoundError`` after a deletion."""
         archive, record = await self._storage.archive_source.open_archive(archive_id)
         await archive.check_identity(record.identity)
-        await self._write_unless_deleted(archive, stored_object.object_id, index, payload)
+        await archive.write_file(format_chunk_name(stored_object.object_id, index), payload)
+        await self._undo_write_if_deleted(archive, stored_object.object_id)
         if problem := await _find_problem(archive, stored_object, index):
             raise IntegrityError("archive_corrupt", problem)
+
+    async def _request_chunks(
+        self, archive_id: str, stored_object: StoredObject, is_verification: bool
+    ) -> list[ChunkOutcome]:
+        outcomes: list[ChunkOutcome] = []
+
+        async def request_chunk(index: int) -> None:
+            outcomes.append(await self._request_chunk(archive_id, stored_object, is_verification, index))
+
+        window, chunks = (
+            self._verification_window if is_verification else self._copy_window,
+            stored_object.chunks,
+        )
+        await window.run_for_each(request_chunk, range(len(chunks)), lambda index: chunks[index].size)
+        return outcomes
 
     async def _request_chunk(
         self, archive_id: str, stored_object: StoredObject, is_verification: bool, index: int
     ) -> ChunkOutcome:
-        """Ask the chunk's holders in turn, until one succeeds."""
+        """Ask the chunk's holders in turn, the least loaded first, until one succeeds."""
         object_id, names = stored_object.object_id, self._storage.get_chunk_nodes(stored_object, index)
         body = _ChunkRequest(
             archive_id=archive_id, object_id=object_id, index=index, is_verification=is_verification
         ).model_dump_json()
         message = f"No live node holds chunk {index} of object {object_id}."
-        for node in filter(None, map(self._membership.get_node, random.sample(names, len(names)))):
+        names.sort(key=lambda name: (self._requested_bytes[name], random.random()))
+        for node in filter(None, map(self._membership.get_node, names)):
+            self._requested_bytes[node.name] += stored_object.chunks[index].size
             try:
                 content = await self._peers.request_bytes(
                     node, "POST", _PATH, data=body, timeout_seconds=_TIMEOUT_SECONDS
@@ -89,38 +112,55 @@ class ChunkTransfers:
                 message = f"Node {node.name}: {error.message}"
             else:
                 return ChunkOutcome.decode_stored(content)
+            finally:
+                self._requested_bytes[node.name] -= stored_object.chunks[index].size
         await self._storage.get_object(object_id)
         raise UnavailableError("archive_unavailable", message)
 
     async def _handle_request(self, request: web.Request) -> web.Response:
         chunk_request = _ChunkRequest.decode_stored(await request.read())
-        async with self._permits:
-            return web.json_response(text=(await self._transfer_chunk(chunk_request)).model_dump_json())
+        return web.json_response(text=(await self._transfer_chunk(chunk_request)).model_dump_json())
 
     async def _transfer_chunk(self, request: _ChunkRequest) -> ChunkOutcome:
-        archive, record = await self._storage.archive_source.open_archive(request.archive_id)
-        stored_object, problem = await self._storage.get_object(request.object_id), None
+        """Only the transfers hold a part of the budget, so the reads of concurrent requests are batched."""
+        (archive, record), stored_object = await asyncio.gather(
+            self._storage.archive_source.open_archive(request.archive_id),
+            self._storage.get_object(request.object_id),
+        )
+        index, problem = request.index, None
+
+        async def find_problem() -> str | None:
+            async with self._reserve_transfer(stored_object.chunks[index].size):
+                return await _find_problem(archive, stored_object, index)
+
         if request.is_verification:
-            if (problem := await _find_problem(archive, stored_object, request.index)) is None:
+            if (problem := await find_problem()) is None:
                 return ChunkOutcome()
             if record.is_paused:
                 await archive.read_identity()  # An unmounted directory is an outage, not damage.
                 return ChunkOutcome(problem=problem, is_intact=False)
         await archive.check_identity(record.identity)
-        try:
-            payload = await self._storage.open_chunk(stored_object, request.index)
-        except UnavailableError:
-            if problem is None:
-                raise
-            return ChunkOutcome(problem=problem, is_intact=False)
-        await self._write_unless_deleted(archive, request.object_id, request.index, payload)
-        is_intact = problem is None or await _find_problem(archive, stored_object, request.index) is None
-        return ChunkOutcome(problem=problem, is_intact=is_intact)
+        async with self._reserve_transfer(stored_object.chunks[index].size):
+            try:
+                payload = await self._storage.open_background_chunk(stored_object, index)
+            except UnavailableError:
+                if problem is None:
+                    raise
+                return ChunkOutcome(problem=problem, is_intact=False)
+            await archive.write_file(format_chunk_name(request.object_id, index), payload)
+            del payload
+        await self._undo_write_if_deleted(archive, request.object_id)
+        return ChunkOutcome(problem=problem, is_intact=problem is None or await find_problem() is None)
 
-    async def _write_unless_deleted(
-        self, archive: Archive, object_id: str, index: int, payload: memoryview
-    ) -> None:
-        await archive.write_file(format_chunk_name(object_id, index), payload)
+    @asynccontextmanager
+    async def _reserve_transfer(self, size: int) -> AsyncIterator[None]:
+        async with self._pacing_lock:
+            if self._storage.get_idle_seconds() < _MIN_IDLE_SECONDS:
+                await asyncio.sleep(max(size / _BUSY_BYTES_PER_SECOND, 1 / _BUSY_CHUNKS_PER_SECOND))
+        async with self._budget.reserve_bytes("", size):
+            yield
+
+    async def _undo_write_if_deleted(self, archive: Archive, object_id: str) -> None:
         try:
             await self._storage.get_object(object_id)
         except NotFoundError:  # The coordinator's deletion may have preceded the write.

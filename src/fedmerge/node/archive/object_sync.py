@@ -6,20 +6,18 @@ may be a copy of the erased data.
 
 import math
 import time
-from collections import Counter
-from collections.abc import Iterable
 from contextlib import suppress
-from itertools import groupby
 
 from fedmerge.archive import segments
 from fedmerge.archive.files import OBJECT_DIRECTORY, Archive, Identity, is_object_id
 from fedmerge.concurrency import run_for_each
 from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
-from fedmerge.metadata.store import Entry, Guard, MetadataStore
+from fedmerge.metadata.store import Guard, MetadataStore
+from fedmerge.node.archive.held_changes import is_pending
 from fedmerge.node.archive.log_shipping import LogShipper
+from fedmerge.node.archive.object_copier import ObjectCopier
 from fedmerge.node.archive.succession import ArchiveAheadError
 from fedmerge.node.context import NodeContext
-from fedmerge.rounds.configuration_files import find_configuration_object_id
 from fedmerge.rounds.keys import DELETION_PREFIX
 from fedmerge.rounds.records import Deletion
 from fedmerge.storage.health import has_chunk_without_holder
@@ -27,9 +25,8 @@ from fedmerge.storage.object_index import ObjectIndex, change_object, read_entry
 from fedmerge.storage.records import StoredObject
 
 _LISTING_INTERVAL_SECONDS = 600.0
-_BATCH_SECONDS = 10.0  # After this, erasures go before the remaining objects.
 _DELETION_RETRY_SECONDS = 5.0
-_OBJECT_CONCURRENCY = 4
+_DELETION_CONCURRENCY = 24
 
 
 class ObjectSynchronizer:
@@ -50,6 +47,7 @@ class ObjectSynchronizer:
     ) -> None:
         self.erased_revision = erased_revision
         self.object_index = ObjectIndex(store)
+        self.copier = ObjectCopier(self._copy_object)
         self._node = node
         self._store = store
         self._archive = archive
@@ -60,9 +58,8 @@ class ObjectSynchronizer:
         # For each object that the archive lacks, a time at which it had not been committed yet.
         self._pending_times: dict[str, float] = {}
         self._refresh_time = complete_until
-        self._failure_counts: Counter[str] = Counter()
         self._listing_time = -math.inf
-        self._snapshot_revision = erased_revision  # A snapshot has followed the erasures up to it.
+        self._listed_revision = erased_revision  # A listing has followed the erasures up to it.
         self._searched_ids: set[str] = set()  # Unrecorded objects that have no tombstone in a history page.
         self._deletion_error: FedmergeError | None = None
         self._deletion_retry_time = -math.inf
@@ -72,13 +69,15 @@ class ObjectSynchronizer:
         return min([self._refresh_time, *self._pending_times.values()])
 
     def list_pending_objects(self) -> list[StoredObject]:
+        """Return them in the order of their commits, which is the one in which the metadata needs them."""
         entries = sorted(
-            filter(None, map(self.object_index.entries.get, self._pending_times)), key=lambda e: e[1]
+            filter(None, map(self.object_index.entries.get, self._pending_times)),
+            key=lambda entry: (self._pending_times[entry.stored_object.object_id], entry.revision),
         )
         return [entry.stored_object for entry in entries]
 
     async def synchronize_objects(self, shipper: LogShipper) -> None:
-        """A failed deletion delays no copy, and is raised after them."""
+        """A failed deletion delays no copy, and is raised after their start."""
         if time.monotonic() >= self._deletion_retry_time:
             try:
                 await self._apply_deletions(shipper)
@@ -90,63 +89,30 @@ class ObjectSynchronizer:
                 self._deletion_retry_time = time.monotonic() + _DELETION_RETRY_SECONDS
         await self._find_pending_objects()  # The status must count them during an outage too.
         if shipper.is_successor:
-            await self._copy_pending_objects()
-        if self._deletion_error:
-            raise self._deletion_error.with_traceback(None)
-
-    async def copy_referenced_objects(self, entries: Iterable[Entry]) -> None:
-        """Copy the configuration files that ``entries`` name, so that those precede their records.
-
-        Raise if a later change has replaced such a file, so that the next attempt includes that change.
-        """
-        for entry in entries:
-            if (object_id := find_configuration_object_id(entry)) is None:
-                continue
-            with suppress(NotFoundError):
-                if self._is_pending(stored_object := (await read_entry(self._store, object_id))[0]):
-                    await self._copy_object(stored_object)
-            if (current := await self._store.get(entry.key)) is None or current.value != entry.value:
-                message = f"Object {object_id} was replaced before its record was archived."
-                raise UnavailableError("transaction_conflict", message)
-
-    def _is_pending(self, stored_object: StoredObject) -> bool:
-        """An object with a lost chunk is never pending, because it would hide the lag of the others."""
-        is_readable = not stored_object.missing_indices and not stored_object.is_offloaded
-        return stored_object.archive_id != self._archive_id and is_readable
+            await self._start_copies()
+        if first_error := self._deletion_error or self.copier.get_error():
+            raise first_error.with_traceback(None)
 
     async def _find_pending_objects(self) -> None:
         now = self._node.clock.get_time()
+        self.copier.remove_finished_tasks()
         await self.object_index.refresh()
         self._pending_times = {
             object_id: self._pending_times.get(object_id, self._refresh_time)
             for object_id, entry in self.object_index.entries.items()
-            if self._is_pending(entry.stored_object)
+            if is_pending(entry.stored_object, self._archive_id)
         }
         if self._listing_time > -math.inf:
             self._refresh_time = now
 
-    async def _copy_pending_objects(self) -> None:
-        """Inputs precede versions, so that a restored version replays, except in the first copy."""
-        is_first_copy, deadline = not self.complete_until, time.monotonic() + _BATCH_SECONDS
-        errors: list[FedmergeError] = []
-
-        def get_rank(stored_object: StoredObject) -> tuple[int, bool]:
-            failure_count = self._failure_counts[stored_object.object_id]
-            return failure_count, stored_object.is_version_file != is_first_copy
-
-        async def copy_until_deadline(stored_object: StoredObject) -> None:
+    async def _start_copies(self) -> None:
+        if self._pending_times:
             try:
-                if time.monotonic() < deadline:
-                    await self._copy_object(stored_object)
-            except FedmergeError as error:
-                self._failure_counts[stored_object.object_id] += 1
-                errors.append(error)
-
-        groups = groupby(sorted(self.list_pending_objects(), key=get_rank), key=get_rank)
-        for group in [list(items) for _, items in groups]:
-            await run_for_each(copy_until_deadline, group, _OBJECT_CONCURRENCY)
-        if errors:
-            raise errors[0]
+                await self._archive.check_identity(self._identity)
+            except FedmergeError:
+                self.copier.clear_failures()  # An outage makes no object uncopyable.
+                raise
+        self.copier.start_copies(self.list_pending_objects())
 
     async def _copy_object(self, stored_object: StoredObject) -> None:
         object_id = stored_object.object_id
@@ -154,35 +120,40 @@ class ObjectSynchronizer:
         with suppress(NotFoundError):  # The object was deleted.
             await self._node.archive_transfers.copy_object(self._archive_id, stored_object)
             await change_object(self._store, object_id, [self._guard], archive_id=self._archive_id)
-        self._pending_times.pop(object_id, None)
-        del self._failure_counts[object_id]
 
     async def _apply_deletions(self, shipper: LogShipper) -> None:
         deletions = await self._store.list_prefix(DELETION_PREFIX, after_revision=self.erased_revision)
-        erasure_revision = max(
-            (e.revision for e in deletions.entries if Deletion.decode_stored(e.value).state == "collecting"),
-            default=0,
-        )
-        is_new_erasure = erasure_revision > self._snapshot_revision
-        if is_new_erasure or time.monotonic() >= self._listing_time + _LISTING_INTERVAL_SECONDS:
-            await shipper.ship_changes(is_new_erasure)  # It raises if the archive has later metadata.
+        revisions = [
+            e.revision for e in deletions.entries if Deletion.decode_stored(e.value).state == "collecting"
+        ]
+        needs_snapshot = max(revisions, default=0) > shipper.snapshot_revision
+        is_listing_due = time.monotonic() >= self._listing_time + _LISTING_INTERVAL_SECONDS
+        if needs_snapshot or is_listing_due:
+            await shipper.ship_changes(needs_snapshot)  # It raises if the archive has later metadata.
+        erasure_revision = max((item for item in revisions if item <= shipper.snapshot_revision), default=0)
+        if erasure_revision > self._listed_revision or is_listing_due:
             await self._list_present_objects()
-            self._snapshot_revision = max(self._snapshot_revision, erasure_revision)
+            self._listed_revision = max(self._listed_revision, erasure_revision)
         present_ids, index = self._present_ids.copy(), self.object_index
         if erasure_revision:  # The refresh must include the record of each listed object.
             await self._store.get_confirmed(DELETION_PREFIX)
         await index.refresh()
-        deleted_ids = present_ids & index.tombstone_revisions.keys()
+        tombstones = {
+            key: index.tombstone_revisions[key] for key in present_ids & index.tombstone_revisions.keys()
+        }
         unrecorded_ids = index.select_unrecorded_ids(present_ids)
-        if erasure_revision:
-            deleted_ids |= unrecorded_ids
-        if deleted_ids:
-            await shipper.ship_changes()  # The archived metadata must not name a deleted object.
-            await self._delete_objects(deleted_ids)
+        erased_ids = unrecorded_ids if erasure_revision else set()
+        if tombstones or erased_ids:
+            await shipper.ship_changes()
+            # The archived metadata must not name a deleted object.
+            shipped_ids = {
+                key for key, revision in tombstones.items() if revision <= shipper.shipped_revision
+            }
+            await self._delete_objects(shipped_ids | erased_ids)
         if erasure_revision:
             await shipper.delete_superseded_files()
             await self._erase_old_versions()
-            self.erased_revision = deletions.revision
+            self.erased_revision = erasure_revision
         elif unrecorded_ids - self._searched_ids:
             await self._node.history.restore_tombstones(unrecorded_ids)
             self._searched_ids = unrecorded_ids
@@ -199,7 +170,8 @@ class ObjectSynchronizer:
                 errors.append(error)
                 await self._archive.check_identity(self._identity)  # An outage ends the attempts.
 
-        await run_for_each(delete_object, object_ids, _OBJECT_CONCURRENCY)
+        await self.copier.wait_for_copies(object_ids)  # A later copy finds the tombstone before it writes.
+        await run_for_each(delete_object, object_ids, _DELETION_CONCURRENCY)
         await self._archive.check_identity(self._identity)  # An unmounted directory appears empty.
         self._present_ids -= deleted_ids
         if errors:

@@ -10,7 +10,9 @@ from fedmerge.concurrency import run_for_each
 from fedmerge.errors import FedmergeError, IntegrityError, NotFoundError
 from fedmerge.formats.digest import UpdateDescriptor
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
-from fedmerge.metadata.store import Delete, Guard
+from fedmerge.metadata.batching import ReadBatcher
+from fedmerge.metadata.store import Delete, Guard, MetadataStore
+from fedmerge.node.archive.transfer_window import TransferWindow
 from fedmerge.node.context import NodeContext
 from fedmerge.node.descriptors import encode_descriptor_chunk
 from fedmerge.rounds.keys import FederationKeys
@@ -19,26 +21,42 @@ from fedmerge.storage.object_index import ObjectIndex, offload_object, recall_ob
 from fedmerge.storage.records import StoredObject
 from fedmerge.storage.replica_file import describe_chunk
 
-_OBJECT_CONCURRENCY = 2
+_MAX_STARTED_CHUNK_COUNT = 256
+_RECALL_CONCURRENCY = 32
 
 
 class Offloader:
     """``guard`` fails after a new configuration of the archive."""
 
-    def __init__(self, node: NodeContext, object_index: ObjectIndex, archive_id: str, guard: Guard) -> None:
+    def __init__(
+        self,
+        node: NodeContext,
+        store: MetadataStore,
+        object_index: ObjectIndex,
+        archive_id: str,
+        guard: Guard,
+    ) -> None:
         self._node = node
-        self._store = node.repository.store
+        self._store = store
         self._object_index = object_index
         self._archive_id = archive_id
         self._guard = guard
         self._finder = ExpiredObjectFinder(node.repository)
+        self._policy_batcher = ReadBatcher[None, ObjectSets](lambda _: self._finder.find_objects())
+
+    async def aclose(self) -> None:
+        await self._policy_batcher.close()
 
     async def recall_objects(self) -> None:
         """Clear ``is_offloaded``. The nodes' repair then fetches the chunks."""
         kept_ids = (await self._find_objects()).kept_ids
-        for object_id in kept_ids & self._object_index.offloaded.keys():
+
+        async def recall_if_recorded(object_id: str) -> None:
             with suppress(NotFoundError):
                 await recall_object(self._store, object_id)
+
+        object_ids = kept_ids & self._object_index.offloaded.keys()
+        await run_for_each(recall_if_recorded, object_ids, _RECALL_CONCURRENCY)
 
     async def offload_objects(self) -> None:
         expired_ids = (await self._find_objects()).expired_ids
@@ -57,12 +75,13 @@ class Offloader:
             except FedmergeError as error:
                 errors.append(error)
 
-        await run_for_each(offload_and_record, candidates, _OBJECT_CONCURRENCY)
+        window = TransferWindow(_MAX_STARTED_CHUNK_COUNT)
+        await window.run_for_each(offload_and_record, candidates, lambda item: len(item.chunks))
         if errors:
             raise errors[0]
 
     async def _find_objects(self) -> ObjectSets:
-        object_sets = await self._finder.find_objects()
+        object_sets = await self._policy_batcher.submit_request(None)
         await self._object_index.refresh()
         return object_sets
 
@@ -76,7 +95,7 @@ class Offloader:
             if descriptor := await self._node.repository.read_record(key):
                 stored_object = await self._archive_descriptor(stored_object, descriptor)
                 writes = [Delete(key.path)] if stored_object.has_descriptor_chunk else []
-        if object_id in (await self._find_objects()).expired_ids:
+        if object_id in (await self._policy_batcher.submit_request(None)).expired_ids:
             await offload_object(self._store, stored_object, self._guard, writes)
 
     async def _archive_descriptor(

@@ -7,15 +7,15 @@ from itertools import takewhile
 from fedmerge.archive import segments
 from fedmerge.archive.files import Archive
 from fedmerge.archive.records import ARCHIVE_KEY, PROGRESS_KEY, ArchiveRecord, read_archive_record
-from fedmerge.concurrency import run_for_each
 from fedmerge.errors import IntegrityError, NotFoundError
+from fedmerge.node.archive.transfer_window import TransferWindow
 from fedmerge.node.context import NodeContext
 from fedmerge.protocol.archive_messages import ArchiveVerification
 from fedmerge.rounds.repository import Transaction
 from fedmerge.storage.object_index import recall_object
 
 _PAGE_SECONDS = 5.0
-_OBJECT_CONCURRENCY = 4
+_MAX_STARTED_CHUNK_COUNT = 96  # A page ends only after the objects that it has started.
 
 
 async def verify_page(node: NodeContext, after: str) -> ArchiveVerification:
@@ -25,7 +25,8 @@ async def verify_page(node: NodeContext, after: str) -> ArchiveVerification:
     await archive.read_identity()
     problems = [] if after else await _verify_metadata(node, archive, record)
     object_index = await node.storage.refresh_object_index()
-    object_ids = sorted(key for key in object_index.count_archived_chunks(archive_id) if key > after)
+    chunk_counts = object_index.count_archived_chunks(archive_id)
+    object_ids = sorted(key for key in chunk_counts if key > after)
     sizes: list[int] = []
     started_ids: list[str] = []
     lost_ids: list[str] = []
@@ -45,7 +46,7 @@ async def verify_page(node: NodeContext, after: str) -> ArchiveVerification:
 
     deadline = time.monotonic() + _PAGE_SECONDS
     page = takewhile(lambda _: not started_ids or time.monotonic() < deadline, object_ids)
-    await run_for_each(verify_object, page, _OBJECT_CONCURRENCY)
+    await TransferWindow(_MAX_STARTED_CHUNK_COUNT).run_for_each(verify_object, page, chunk_counts.__getitem__)
     return ArchiveVerification(
         verified_object_count=len(sizes),
         verified_bytes=sum(sizes),

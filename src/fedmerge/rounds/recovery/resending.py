@@ -1,8 +1,8 @@
 """Lets the members send their updates again after a recovery has undone merges whose models are gone.
 
-The archive has a publication's metadata before its model. A loss of all disks in between keeps the version's
-manifest, which members may have seen, and rolls back. Unlike an operator's rollback, it finds no fault with
-the updates.
+A commit log can have a publication whose model the archive lacks, and so can the archive, if that model was
+uncopyable. A loss of all chunks then keeps the version's manifest, which members may have seen, and rolls
+back. Unlike an operator's rollback, it finds no fault with the updates.
 """
 
 from functools import partial
