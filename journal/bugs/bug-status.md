@@ -228,6 +228,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A restart sent a rejected training again](restart-undoes-rejection.md)
 - [A restore discarded intact models, and made lost ones unrepairable](restore-discards-models.md)
 - [After a restore, retention deleted the deployed version](restore-exposes-best-version-to-retention.md)
+- [Retention wrote tombstones again that the first history page had just taken](removal-rewrites-paged-tombstones.md)
 - [The training of a class that was added again was discarded](restored-class-training-discarded.md)
 - [Retention blocked a continued round](retention-blocks-continued-round.md)
 - [A round erased the classes that it had no samples of](rounds-erase-classes-without-samples.md)

@@ -9,12 +9,13 @@ import pytest
 
 from fedmerge.errors import ConflictError
 from fedmerge.metadata.sqlite import SqliteStore, create_database
-from fedmerge.metadata.store import Put
+from fedmerge.metadata.store import Delete, Put
 from fedmerge.node.history import PAGE_VERSION_COUNT, HistoryService
 from fedmerge.protocol.operator_messages import ChangeVersionStatus
 from fedmerge.protocol.retention_messages import RetentionPolicy
 from fedmerge.rounds import lifecycle
 from fedmerge.rounds.administration.retention import change_policy
+from fedmerge.rounds.history.pages import VersionPage, get_version_page_key
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Upload, Version
 from fedmerge.rounds.recovery.suspension import Suspension, suspend_members
@@ -189,3 +190,26 @@ async def test_page_leaves_the_tombstones_of_an_erasure_during_its_selection(cre
     )
     assert len(await stored.repository.history.list_pages(stored.name)) == 1
     assert is_tombstone(await store.get(OBJECT_PREFIX + "erased"))
+
+
+async def test_removal_writes_no_tombstone_again_that_a_concurrent_page_has_taken(create_stored, monkeypatch):
+    stored = await create_stored(PAGE_VERSION_COUNT + 4, keep_inputs=1, keep_versions=5)
+    store, object_id, page_key = (
+        stored.repository.store,
+        f"{stored.name}-1",
+        get_version_page_key(stored.name, 0),
+    )
+    await stored.apply_retention()
+    assert is_tombstone(await store.get(OBJECT_PREFIX + object_id))
+    await stored.publish_versions(1)
+    read_entry = stored.repository.read_entry
+
+    async def write_page_and_read(path):
+        if path == OBJECT_PREFIX + object_id and not await store.get(page_key.path):
+            await stored.put_record(page_key, VersionPage(object_id="page", stop_version=2, versions=(1,)))
+            await store.commit([], [Delete(path)])
+        return await read_entry(path)
+
+    monkeypatch.setattr(stored.repository, "read_entry", write_page_and_read)
+    await stored.apply_retention()
+    assert await store.get(OBJECT_PREFIX + object_id) is None

@@ -56,12 +56,12 @@ def _copy_removed_versions(retention: Retention) -> RemovedVersions:
 
 async def _delete_files(repository: Repository, name: str, retention: Retention) -> None:
     required = await find_required_objects(repository, name)
-    kept_ids, has_pages = required.list_file_ids(), bool(await repository.history.list_pages(name))
+    kept_ids = required.list_file_ids()
 
     async def delete_file(transaction: Transaction, object_id: str) -> None:
         entry = await transaction.read_entry(OBJECT_PREFIX + object_id)
-        # Without an entry, a history page has the tombstone.
-        if not is_tombstone(entry) and (entry or not has_pages):
+        # Without an entry, a history page has the tombstone. Its record precedes the entry's deletion.
+        if not is_tombstone(entry) and (entry or not await repository.history.list_pages(name)):
             await delete_version_file(transaction, object_id, kept_ids)
 
     async def finish_deletion(transaction: Transaction) -> None:
