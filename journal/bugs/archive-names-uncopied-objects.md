@@ -17,6 +17,7 @@ then listed a version that did not download or replay. After a first copy or a c
 **Revocations** must not wait for a backlog. While changes are held, the shipper writes those of the federations' records, the tokens and the operators to a
 file beside the chain. A restore treats it like a commit log that arrives late: it revokes tokens and approvals, and skips the version numbers. Its name makes a
 snapshot supersede it, so an erasure removes it. The restore of 0.4.0 ignores it.
+A first draft kept the keys of erased records in a held snapshot, and their values in that file; `test_no_file_keeps_a_record_that_was_erased_while_it_was_held` covers both.
 
 **An uncopyable object** holds the metadata until its attempts have failed for 120 s. Failures during an outage do not count, or its end would release every
 held change at once. An object with a lost chunk holds nothing. Those are the two cases in which a segment names an object that the archive lacks.

@@ -12,6 +12,7 @@ from fedmerge.archive.files import Archive, Identity
 from fedmerge.archive.records import ArchiveRecord
 from fedmerge.client.archive import load_settings
 from fedmerge.errors import NotFoundError
+from fedmerge.metadata.backup_file import decode_backup
 from fedmerge.metadata.snapshots import Epoch
 from fedmerge.metadata.sqlite import SqliteStore, create_database
 from fedmerge.metadata.store import Delete, Put
@@ -131,6 +132,31 @@ async def test_archive_has_the_latest_state_whose_objects_are_all_copied(shippin
         states.append(live_ids.copy())
         snapshot = await ship_and_read(erases_old_values=generator.random() < 0.2)
         assert list_object_ids(snapshot) == next(ids for ids in reversed(states) if ids <= copied_ids)
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("is_snapshot_first", [False, True])
+async def test_no_file_keeps_a_record_that_was_erased_while_it_was_held(
+    shipping, directory_url, is_snapshot_first
+):
+    (store, ship_and_read, _), keys = shipping, FederationKeys("alliance")
+    paths = keys.tokens.path, keys.get_receipt_key("erased-member", "digest").path
+    await store.commit([], [*build_record("first"), *(Put(path, b"erased") for path in paths)])
+    await ship_and_read(erases_old_values=is_snapshot_first)
+    await store.commit([], [*map(Delete, paths)])
+    await ship_and_read(erases_old_values=True)
+    await store.commit([], [*build_record("second"), Put(keys.federation.path, b"later")])
+    await ship_and_read()
+    await change_object(store, "first", [], archive_id="archive")
+    assert list_object_ids(await ship_and_read()) == {"first"}
+
+    with closing(Archive(ArchiveSettings(url=directory_url, key="ab" * 32))) as archive:
+        names = await segments.list_file_names(archive)
+        assert any(name.endswith(".revocations") for name in names)
+        for name in names:
+            deleted_keys, _, content = (await archive.read_file(name)).partition(b"\n")
+            assert b"erased" not in deleted_keys
+            assert decode_backup(content, name).entries.keys().isdisjoint(paths)
 
 
 def read_archived_states(cluster, url):

@@ -8,7 +8,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Self
 
+from fedmerge.metadata.snapshots import EPOCH_KEY
 from fedmerge.metadata.store import Changes, Entry
+from fedmerge.node.operators.records import OPERATORS_KEY
+from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
 from fedmerge.storage.object_index import OBJECT_PREFIX, is_tombstone
 from fedmerge.storage.records import StoredObject
 
@@ -21,12 +24,19 @@ def is_pending(stored_object: StoredObject, archive_id: str) -> bool:
     return stored_object.archive_id != archive_id and is_readable
 
 
+def _may_revoke(key: str) -> bool:
+    """Whether ``apply_late_log`` reads ``key``, for a member or for an operator."""
+    if key in (EPOCH_KEY.path, OPERATORS_KEY.path) or key.startswith(FEDERATION_PREFIX):
+        return True
+    return key.count("/") == 2 and key == FederationKeys(key.split("/")[1]).tokens.path
+
+
 @dataclass
 class Batch:
     """The changes up to ``revision``, which include each one before the Unix time ``time``.
 
     With ``is_snapshot``, ``entries`` are the whole state. The archive lacks the objects ``pending_ids``, and
-    no copy is due for ``settled_ids``.
+    no copy is due for ``settled_ids``. ``revocations`` are the entries for which ``_may_revoke`` holds.
     """
 
     entries: dict[str, Entry | None]
@@ -36,12 +46,15 @@ class Batch:
     pending_ids: set[str]
     settled_ids: set[str]
     deleted_ids: set[str]
+    revocations: dict[str, Entry | None]
 
     @classmethod
     def from_changes(cls, changes: Changes, time: float, is_snapshot: bool, archive_id: str) -> Self:
-        batch = cls(changes.entries, changes.revision, time, is_snapshot, set(), set(), set())
+        batch = cls(changes.entries, changes.revision, time, is_snapshot, set(), set(), set(), {})
         for key, entry in changes.entries.items():
-            if key.startswith(OBJECT_PREFIX):
+            if _may_revoke(key):
+                batch.revocations[key] = entry
+            elif key.startswith(OBJECT_PREFIX):
                 if entry is None or is_tombstone(entry):
                     object_ids = batch.deleted_ids
                 elif is_pending(StoredObject.decode_stored(entry.value), archive_id):
@@ -54,6 +67,10 @@ class Batch:
     def append_batch(self, later: "Batch") -> None:
         """``later`` is no snapshot."""
         self.entries.update(later.entries)
+        self.revocations.update(later.revocations)
+        for key, entry in later.entries.items():
+            if entry is None and self.is_snapshot:  # The key itself can name an erased update.
+                del self.entries[key]
         self.revision, self.time = later.revision, later.time
         self.pending_ids -= later.deleted_ids
         self.pending_ids |= later.pending_ids
@@ -79,6 +96,15 @@ class HeldChanges:
             self.batches[-1].append_batch(batch)
         else:
             self.batches.append(batch)
+
+    def collect_revocations(self) -> dict[str, Entry | None]:
+        """Return those of all batches, without a value that a later one has deleted."""
+        revocations: dict[str, Entry | None] = {}
+        for batch in self.batches:
+            if batch.is_snapshot:
+                revocations.clear()
+            revocations.update(batch.revocations)
+        return revocations
 
     def join_ready_batches(self) -> Batch | None:
         """Replace the longest prefix whose final state has no pending object by one batch, and return that.

@@ -11,13 +11,10 @@ from fedmerge.archive.files import Archive
 from fedmerge.archive.records import ARCHIVE_KEY, ArchiveRecord
 from fedmerge.archive.segments import Segment
 from fedmerge.errors import IntegrityError, NotFoundError, UnavailableError
-from fedmerge.metadata.snapshots import EPOCH_KEY
 from fedmerge.metadata.store import Changes, Entry, MetadataStore
 from fedmerge.node.archive.held_changes import Batch, HeldChanges
 from fedmerge.node.archive.succession import check_succession, read_current_state
 from fedmerge.node.commit_log.follower import is_restorable
-from fedmerge.node.operators.records import OPERATORS_KEY
-from fedmerge.rounds.keys import FEDERATION_PREFIX, FederationKeys
 from fedmerge.rounds.recovery.ancestry import VOLATILE_PATHS
 
 _MAX_CHAIN_LENGTH = 900  # One page of an S3 listing has 1,000 names.
@@ -27,13 +24,6 @@ _CHAIN_CHECK_INTERVAL_SECONDS = 30.0
 
 def _is_archived(key: str) -> bool:
     return is_restorable(key) and key not in VOLATILE_PATHS
-
-
-def _may_revoke(key: str) -> bool:
-    """Whether ``apply_late_log`` reads ``key``, for a member or for an operator."""
-    if key in (EPOCH_KEY.path, OPERATORS_KEY.path) or key.startswith(FEDERATION_PREFIX):
-        return True
-    return key.count("/") == 2 and key == FederationKeys(key.split("/")[1]).tokens.path
 
 
 class LogShipper:
@@ -160,8 +150,7 @@ class LogShipper:
 
     async def _write_revocations(self) -> None:
         """A restore of the chain applies these changes, so no revocation waits for an object."""
-        batches = self._held.batches
-        entries = {k: entry for batch in batches for k, entry in batch.entries.items() if _may_revoke(k)}
+        batches, entries = self._held.batches, self._held.collect_revocations()
         if not entries.items() <= self._revocations.items():
             changes = Changes(entries, batches[-1].revision)
             await self._wait_until_logged(changes.revision)
