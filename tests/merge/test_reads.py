@@ -11,6 +11,7 @@ from fedmerge.merge.reads import ReadBlocks, get_read_keys, join_reads, list_blo
 from fedmerge.node.executor.inputs import list_task_chunks
 from fedmerge.node.executor.job import Extent, TensorLocation
 from tests.support.federations import create_random_update
+from tests.support.stripes import NO_STRIPES
 
 KEYS, INDICES = "abcdef", range(-1, 5)
 
@@ -49,7 +50,9 @@ def test_a_task_has_the_chunks_of_its_reads():
         task = Task("task", dict, reads, unlikely_reads=frozenset(plain[: seed % 3]))
         for include_unlikely, expected in ((True, plain), (False, plain[seed % 3 :])):
             chunks = ((i, extent.chunk_index) for i, key in expected for extent in locations[i][key].extents)
-            actual = list_task_chunks(SimpleNamespace(locations=locations), task, include_unlikely)
+            actual = list_task_chunks(
+                SimpleNamespace(locations=locations, stripes=NO_STRIPES), task, include_unlikely
+            )
             assert actual == list(dict.fromkeys(chunks))
 
 

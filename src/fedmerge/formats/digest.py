@@ -103,6 +103,10 @@ class DescriptorSummary(NamedTuple):
             {item["key"]: item["block_digests"] for item in tensors},
         )
 
+    def join_block_digests(self) -> bytes:
+        """Return the binary digests of all blocks, in the order of ``entries``."""
+        return bytes.fromhex("".join([digest for e in self.entries for digest in self.block_digests[e.key]]))
+
 
 def compute_file_digest(path: str | os.PathLike[str]) -> str:
     with open(path, "rb") as file:

@@ -48,7 +48,7 @@ def plan_chunks(spec: ModelSpec, entries: Sequence[TensorEntry]) -> tuple[ChunkL
 
     Stored chunks are read through this layout, so a change to it needs a new ``STORAGE_FORMAT_VERSION``.
     """
-    layer_indices = _get_layer_indices(spec, entries)
+    layer_indices = get_layer_indices(spec, entries)
     separate_keys = _list_separate_keys(spec, entries)
     layer_indices |= dict.fromkeys(separate_keys, len(spec.layers))
     separate_indices = (len(spec.layers) - 1, len(spec.layers)) if separate_keys else ()
@@ -90,7 +90,7 @@ def _list_separate_keys(spec: ModelSpec, entries: Sequence[TensorEntry]) -> set[
     return {codes_key, SCALES_PREFIX + name} if is_large else set()
 
 
-def _get_layer_indices(spec: ModelSpec, entries: Sequence[TensorEntry]) -> dict[str, int]:
+def get_layer_indices(spec: ModelSpec, entries: Sequence[TensorEntry]) -> dict[str, int]:
     """Map each key to its layer's index. Buffers, aliases and classifier statistics join the last layer."""
     by_layer = {layer.name: index for index, layer in enumerate(spec.layers)}
     by_tensor = {name: index for index, layer in enumerate(spec.layers) for name in layer.tensor_names}

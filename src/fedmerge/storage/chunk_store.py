@@ -6,7 +6,7 @@ import os
 import tempfile
 import uuid
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Iterable, Sequence, Set
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -120,6 +120,25 @@ class ChunkStore:
             return Replica(file.header, copy)
 
         return self._files.read_file(object_id, index, read_part)
+
+    def read_unverified_ranges(
+        self, object_id: str, index: int, ranges: Sequence[tuple[int, int]]
+    ) -> list[bytes] | None:
+        """Return the bytes of the (offset, size) pairs, or None if the file is absent, short or stalled.
+
+        Reading the header would cost more than the ranges, and prove less than the caller's digests.
+        """
+        name = format_replica_name(object_id, index)
+        with self._files.read_locks.lock_file(name) as is_replaced, suppress(FileNotFoundError):
+            if is_replaced is not None:
+                descriptor = os.open(f"{self.directories.chunks}/{name}", os.O_RDONLY)
+                try:
+                    parts = [os.pread(descriptor, size, offset) for offset, size in ranges]
+                finally:
+                    os.close(descriptor)
+                if sum(map(len, parts)) == sum(size for _, size in ranges):
+                    return parts
+        return None
 
     def open_chunk_file(self, object_id: str, index: int, digest: str, must_verify: bool) -> ChunkFile | None:
         """Like ``open_replica``, for a caller that maps the file itself, and compares the checksums.

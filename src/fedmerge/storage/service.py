@@ -27,6 +27,7 @@ from fedmerge.storage.health import StorageHealth, compute_health
 from fedmerge.storage.loss import LossDetector
 from fedmerge.storage.maintenance import Maintenance
 from fedmerge.storage.object_index import ObjectIndex, read_entry
+from fedmerge.storage.range_reads import RangeReader
 from fedmerge.storage.reader import ChunkReader
 from fedmerge.storage.records import ChunkHeader, FileLayout, StoredObject
 from fedmerge.storage.reimport import Reimporter
@@ -79,6 +80,9 @@ class StorageService:
         self._reader = ChunkReader(metadata, self._access, membership, self.archive_source, settings)
         self.open_background_chunk = self._reader.open_background_chunk
         self.get_idle_seconds = self._access.get_idle_seconds
+        self._range_reader = RangeReader(self._chunk_store, self._access, membership, peers, settings)
+        self.read_unverified_ranges = self._range_reader.read_unverified_ranges
+        self.has_live_holders = self._range_reader.has_live_holders
         writer = ChunkWriter(self._access, membership, targets, settings)
         self._replicator = Replicator(self._access, writer, targets, membership, peers, budget)
         self._repairer = Repairer(
@@ -164,6 +168,7 @@ class StorageService:
 
     def add_routes(self, internal_app: web.Application) -> None:
         self._access.add_routes(internal_app)
+        self._range_reader.add_routes(internal_app)
         self._replicator.add_routes(internal_app)
         self._disk_checker.add_routes(internal_app)
 

@@ -44,7 +44,8 @@ def _create_input(
     spec: ModelSpec, summary: DescriptorSummary, stored_object: StoredObject, is_pending: bool = False
 ) -> JobInput:
     order_digest = compute_order_digest(spec, summary)
-    return JobInput(summary.sample_count, summary.entries, order_digest, stored_object, is_pending)
+    digests = summary.join_block_digests()
+    return JobInput(summary.sample_count, summary.entries, order_digest, stored_object, is_pending, digests)
 
 
 async def load_job(

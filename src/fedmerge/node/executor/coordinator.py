@@ -23,8 +23,9 @@ from fedmerge.merge.kernels.floats import reset_float_environment
 from fedmerge.merge.local_executor import ProgressCallback
 from fedmerge.node.executor import messages, outputs
 from fedmerge.node.executor.coordinated_run import CoordinatedRun
-from fedmerge.node.executor.job import ChunkReference, JobDocument, MergeJob
+from fedmerge.node.executor.job import ChunkReference, InputCatalog, JobDocument, MergeJob
 from fedmerge.node.executor.result_files import verify_results
+from fedmerge.node.executor.stripes import STRIPE_INDEX
 from fedmerge.node.executor.timeline import Timeline
 from fedmerge.node.executor.worker import Worker
 from fedmerge.storage.records import StoredFile, StoredObject
@@ -98,7 +99,10 @@ class ClusterExecutor:
         attempt = (self.coordinator_term, next(self._run_counter))
         offsets = await asyncio.gather(*(read_model_offsets(self._storage, m) for m in job.models.values()))
         model_offsets = dict(zip(job.models, offsets, strict=True))
-        document = await asyncio.to_thread(JobDocument.from_job, job, model_offsets)
+        held_positions = [
+            i for i, item in enumerate(job.inputs) if self._storage.has_live_holders(item.stored_object)
+        ]
+        document = await asyncio.to_thread(JobDocument.from_job, job, model_offsets, held_positions)
         command = messages.StartJob(document.model_dump_json(), may_resume, attempt)
         timeline.record_stage("document")
         run_id = job.request.digest if store_files else uuid.uuid4().hex
@@ -127,7 +131,7 @@ class ClusterExecutor:
             objects = {index: objects_by_id[item.object_id] for index, item in catalog.objects.items()}
             pending_indices = {index for index, item in objects.items() if item.object_id in pending_ids}
             results = await run.execute_tasks(
-                catalog, graph, spiller, self._locate_chunks(objects), pending_indices
+                catalog, graph, spiller, self._locate_chunks(catalog, objects), pending_indices
             )
             for key, parts in graph.list_split_results(results).items():
                 results[key] = await spiller.join_results(parts)
@@ -185,8 +189,13 @@ class ClusterExecutor:
             return {}
         return {record.object_id: record for record in records}
 
-    def _locate_chunks(self, objects: Mapping[int, StoredObject]) -> dict[Any, list[str]]:
-        holders = {}
+    def _locate_chunks(
+        self, catalog: InputCatalog, objects: Mapping[int, StoredObject]
+    ) -> dict[Any, list[str]]:
+        """No node holds a stripe. Naming one keeps the tasks of a layer together, so it is fetched once."""
+        node_names = {self._node_name, *(node.name for node in self._membership.list_live_nodes())}
+        stripe_nodes = catalog.stripes.layout.assign_nodes(sorted(node_names))
+        holders = {ChunkReference(STRIPE_INDEX, index): [name] for index, name in enumerate(stripe_nodes)}
         for input_index, stored_object in objects.items():
             for index in range(len(stored_object.chunks)):
                 names = self._storage.get_chunk_nodes(stored_object, index)

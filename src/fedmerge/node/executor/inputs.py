@@ -17,6 +17,8 @@ from fedmerge.merge.graph import Task, TensorReference
 from fedmerge.merge.reads import list_blocks
 from fedmerge.node.executor.job import ChunkReference, InputCatalog
 from fedmerge.node.executor.process_connection import MAX_DESCRIPTOR_COUNT
+from fedmerge.node.executor.stripe_reader import StripeReader
+from fedmerge.node.executor.stripes import STRIPE_INDEX
 from fedmerge.storage.checksums import SegmentChecksums
 from fedmerge.storage.replica_file import MIN_MAPPED_BYTES, ChunkFile
 from fedmerge.storage.service import StorageService
@@ -33,14 +35,17 @@ _MAX_BATCH_COPIED_BYTES = 8 * 2**20
 def list_task_chunks(
     catalog: InputCatalog, task: Task, include_unlikely: bool = False
 ) -> list[ChunkReference]:
-    """Return the distinct chunks that a task may read, in the order of first use."""
+    """Return the distinct chunks and stripes that a task may read, in the order of first use."""
     reads: Iterable[TensorReference] = task.reads
     if task.unlikely_reads and not include_unlikely:
         reads = filterfalse(task.unlikely_reads.__contains__, reads)
     chunks: dict[ChunkReference, None] = {}
+    layout = catalog.stripes.layout
     for input_indices, keys in list_blocks(reads):
         chunk_indices: dict[int, list[int]] = {}  # By the id of the table, which equal inputs share.
-        for input_index in input_indices:
+        for stripe_index in layout.list_stripe_indices(input_indices, keys):
+            chunks[ChunkReference(STRIPE_INDEX, stripe_index)] = None
+        for input_index in filterfalse(layout.ranks.__contains__, input_indices):
             if id(table := catalog.locations[input_index]) not in chunk_indices:
                 extents = (extent for key in keys for extent in table[key].extents)
                 chunk_indices[id(table)] = list(dict.fromkeys(extent.chunk_index for extent in extents))
@@ -59,6 +64,7 @@ class OpenChunks:
     def __init__(self, catalog: InputCatalog, storage: StorageService, spill_directory: Path) -> None:
         self.catalog = catalog
         self._storage = storage
+        self._stripe_reader = StripeReader(catalog, storage)
         self._spill_directory = spill_directory
         self._loop = asyncio.get_running_loop()
         self._lock = threading.Lock()
@@ -106,8 +112,7 @@ class OpenChunks:
             self._copied_byte_count = 0
 
     async def _open_chunk(self, chunk: ChunkReference) -> ChunkFile | memoryview:
-        stored_object = self.catalog.objects[chunk.input_index]
-        source = await self._storage.open_uncached_chunk(stored_object, chunk.chunk_index, self._must_verify)
+        source = await self._read_chunk(chunk)
         if isinstance(source, ChunkFile):
             return source
         if len(source) >= MIN_MAPPED_BYTES:
@@ -117,6 +122,12 @@ class OpenChunks:
                     source = await self._storage.spill_pool.run_function(partial(self._spill_chunk, source))
         self._count_copy(chunk, 0 if isinstance(source, ChunkFile) else len(source))
         return source
+
+    async def _read_chunk(self, chunk: ChunkReference) -> ChunkFile | memoryview:
+        if chunk.input_index == STRIPE_INDEX:
+            return await self._stripe_reader.read_stripe(chunk.chunk_index)
+        stored_object = self.catalog.objects[chunk.input_index]
+        return await self._storage.open_uncached_chunk(stored_object, chunk.chunk_index, self._must_verify)
 
     def _count_copy(self, chunk: ChunkReference, size: int) -> None:
         with self._lock:
@@ -144,13 +155,15 @@ class ChunkPrefetcher:
         self._chunks = list_task_chunks(open_chunks.catalog, task)
         self._positions = {chunk: position for position, chunk in enumerate(self._chunks)}
         self._offsets = list(accumulate(map(open_chunks.catalog.get_chunk_size, self._chunks)))
+        self._has_sparse_reads = task.has_sparse_reads
         self._prefetched_count = 0
         self._returned_chunks: set[ChunkReference] = set()
 
     def open_batch(self, chunk: ChunkReference) -> dict[ChunkReference, ChunkFile | memoryview]:
         """Wait for ``chunk``. Also return the following open chunks, which saves the task a request each."""
         future, position = self._open_chunks.request_chunk(chunk), self._positions.get(chunk)
-        if position is None:  # It is one of the task's unlikely reads.
+        # Neither an unlikely read nor a sparse task's read of a base predicts the next one.
+        if position is None or (self._has_sparse_reads and chunk.input_index < 0):
             return {chunk: future.result()}
         self._prefetch_after(position)
         batch, copied_bytes = {chunk: future.result()}, 0

@@ -1,6 +1,7 @@
 """A merge job, and the location of each of its input tensors within stored chunks."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 from statistics import fmean
 from typing import NamedTuple, Self
@@ -12,23 +13,35 @@ from fedmerge.formats.reference import INPUTS_KEY
 from fedmerge.formats.schema import Schema
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
-from fedmerge.merge.graph import REFERENCE_INDEX, InputSummary
+from fedmerge.merge.graph import REFERENCE_INDEX, InputSummary, get_canonical_sort_key
 from fedmerge.merge.request import create_plan, get_models_by_index
 from fedmerge.node.capacity import compute_rank_factor
+from fedmerge.node.executor.stripes import (
+    MAX_STRIPED_UPDATE_BYTES,
+    MIN_STRIPED_INPUT_COUNT,
+    STRIPE_INDEX,
+    InputStripes,
+    StripeLayout,
+)
 from fedmerge.storage.records import StoredObject
 
 _MIN_SHARING_ALGORITHM_VERSION = 4  # A node without this algorithm ignores ``shared_indices``.
+_MIN_STRIPING_ALGORITHM_VERSION = 5  # A node without this algorithm neither reads nor serves stripes.
 
 
 @dataclass(frozen=True)
 class JobInput:
-    """With ``is_pending``, the upload's chunks are still arriving, and its replicas are predictions."""
+    """With ``is_pending``, the upload's chunks are still arriving, and its replicas are predictions.
+
+    ``block_digests`` concatenates the binary digests of the blocks of ``entries``. Stripes need it.
+    """
 
     sample_count: int
     entries: tuple[TensorEntry, ...]
     order_digest: str
     stored_object: StoredObject
     is_pending: bool = False
+    block_digests: bytes = b""
 
 
 @dataclass(frozen=True)
@@ -61,7 +74,10 @@ class EntryTable(Schema):
 
 
 class JobDocument(Schema):
-    """A job as workers receive it. Inputs with equal specs and entries share one of ``tables``."""
+    """A job as workers receive it. Inputs with equal specs and entries share one of ``tables``.
+
+    The inputs at ``striped_positions`` are read through stripes, in that order.
+    """
 
     request: MergeRequest
     specs: dict[str, ModelSpec]
@@ -69,10 +85,17 @@ class JobDocument(Schema):
     inputs: tuple[InputDocument, ...]
     models: dict[int, StoredObject]
     model_offsets: dict[int, dict[str, int]]
+    striped_positions: tuple[int, ...] = ()
+    stripe_digests: tuple[str, ...] = ()
 
     @classmethod
-    def from_job(cls, job: MergeJob, model_offsets: dict[int, dict[str, int]]) -> Self:
-        """``model_offsets[version]`` gives the offset of each tensor in that model's file."""
+    def from_job(
+        cls, job: MergeJob, model_offsets: dict[int, dict[str, int]], held_positions: Iterable[int] = ()
+    ) -> Self:
+        """``model_offsets[version]`` gives the offset of each tensor in that model's file.
+
+        Live nodes hold the inputs at ``held_positions``. The archive returns only whole chunks.
+        """
         table_indices: dict[tuple[str, tuple[TensorEntry, ...]], int] = {}
         inputs = tuple(
             InputDocument(
@@ -89,6 +112,11 @@ class JobDocument(Schema):
         tables = [EntryTable(spec_digest=digest, entries=entries) for digest, entries in table_indices]
         if job.request.algorithm_version >= _MIN_SHARING_ALGORITHM_VERSION:
             tables[1:] = [_share_entries(table, tables[0]) for table in tables[1:]]
+        shared_entries = [entries for _, entries in table_indices]
+        striped = {
+            i: shared_entries[inputs[i].table_index] for i in _select_striped_positions(job, held_positions)
+        }
+        layout = StripeLayout(job.specs[job.request.spec_digest], striped)
         return cls(
             request=job.request,
             specs=job.specs,
@@ -96,7 +124,27 @@ class JobDocument(Schema):
             inputs=inputs,
             models=job.models,
             model_offsets=model_offsets,
+            striped_positions=tuple(striped),
+            stripe_digests=tuple(layout.compute_digests({i: job.inputs[i].block_digests for i in striped})),
         )
+
+
+def _select_striped_positions(job: MergeJob, held_positions: Iterable[int]) -> list[int]:
+    """Return the small accepted inputs, in the order in which tasks read them."""
+
+    def is_eligible(position: int) -> bool:
+        item = job.inputs[position]
+        is_small = item.stored_object.size <= MAX_STRIPED_UPDATE_BYTES
+        return is_small and bool(item.block_digests) and not item.is_pending
+
+    def get_sort_key(position: int) -> tuple[int, str, str]:
+        item, digest = job.inputs[position], job.request.inputs[position].digest
+        summary = InputSummary(digest, item.sample_count, frozenset(), order_digest=item.order_digest)
+        return get_canonical_sort_key(summary)
+
+    positions = sorted(filter(is_eligible, held_positions), key=get_sort_key)
+    is_supported = job.request.algorithm_version >= _MIN_STRIPING_ALGORITHM_VERSION
+    return positions if is_supported and len(positions) >= MIN_STRIPED_INPUT_COUNT else []
 
 
 def _share_entries(table: EntryTable, first_table: EntryTable) -> EntryTable:
@@ -158,6 +206,10 @@ class InputCatalog:
         self.objects = {index: item.stored_object for index, item in enumerate(inputs)}
         self.pending_indices = frozenset(index for index, item in enumerate(inputs) if item.is_pending)
         self.locations = {index: tables[item.table_index] for index, item in enumerate(inputs)}
+        indices = {position: index for index, position in enumerate(order)}
+        striped = {indices[i]: entry_lists[job.inputs[i].table_index] for i in job.striped_positions}
+        layout = StripeLayout(job.specs[request.spec_digest], striped)
+        self.stripes = InputStripes(layout, job.stripe_digests, self.locations)
         for index, model in get_models_by_index(request).items():
             self.objects[index] = job.models[model.version]
             self.locations[index] = _locate_model_tensors(base_specs[index], job.model_offsets[model.version])
@@ -169,6 +221,8 @@ class InputCatalog:
             self.locations[REFERENCE_INDEX] = {INPUTS_KEY: _locate_file_tensor(entry, offset)}
 
     def get_chunk_size(self, chunk: ChunkReference) -> int:
+        if chunk.input_index == STRIPE_INDEX:
+            return self.stripes.layout.stripes[chunk.chunk_index].size
         return self.objects[chunk.input_index].chunks[chunk.chunk_index].size
 
 
