@@ -86,3 +86,13 @@ def test_errors_of_a_measured_candidate_come_from_its_first_features():
     expected = join_features(results)["unaligned"][:256] - moves["base"] - step * moves["unaligned"]
     np.testing.assert_array_equal(results["reference/errors/unaligned"]["errors"], expected)
     assert not any(key.startswith("reference/features/checked/") for key in results)
+
+
+def test_first_trial_reads_no_input_after_its_pass():
+    """The statistics are pooled and the changes averaged while the moves and the pass are computed."""
+    tasks, results = run_reference_tasks("negative", "shared", 0)
+    assert not tasks["reference/trial/0"].reads
+    early_keys = ["reference/classes", *(key for key in tasks if key.startswith("reference/change/"))]
+    for key in early_keys:
+        assert key in results
+        assert [item for item in tasks[key].dependencies if item in tasks] == ["reference/rejection"]

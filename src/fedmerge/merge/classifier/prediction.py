@@ -73,21 +73,13 @@ def predict_move(
     are that difference on reference inputs. Their mean moves the centre, and their second moment widens the
     covariance, so that the discriminant does not rely on their directions.
     """
-    residuals = [_read_residuals(inputs, weight, member, parameters) for member in members]
-    shifts = average_means(residuals, base.groups[0].means.shape)
+    shifts, fit_moments = predict_moments(inputs, weight, members, base, parameters)
 
     def fit_move() -> tuple[Array, ...]:
-        matrix, offset = _average_maps(inputs, weight, members)
-        root = multiply_matrices(base.whitening.root, matrix)
-        covariance = multiply_by_transpose(
-            root, add_to=compute_covariance(residuals, shifts.means, 1, parameters)
-        )
-        deviations = _compute_center_deviations(inputs, weight, members, base.center)
-        multiply_by_transpose(deviations, add_to=covariance)
-        center = multiply_matrices(base.center[None], matrix)[0] + offset
+        root, center, covariance = fit_moments()
         if errors is not None:
             center += (sum_rows(errors) / len(errors)).astype(np.float32)
-            covariance += multiply_by_transpose(errors) * np.float32(_ERROR_WEIGHT / len(errors))
+            covariance = widen_covariance(covariance, errors)
         return root, center, *whiten_covariance(covariance, parameters)
 
     root, center, *roots = shared.get_arrays(fit_move)
@@ -100,6 +92,35 @@ def predict_move(
 
     has_few_classes = weight.shape[0] <= parameters.small_sample_size
     return move._replace(estimate_errors=estimate_holder_errors) if has_few_classes else move
+
+
+def predict_moments(
+    inputs: AlignedInputs,
+    weight: TensorSpec,
+    members: Sequence[InputStatistics],
+    base: WhitenedMeans,
+    parameters: ClassifierParameters,
+) -> tuple[ClassMeans, Callable[[], tuple[Array, Array, Array]]]:
+    """Return the shifts of ``predict_move``, and a function for its root, centre and covariance."""
+    residuals = [_read_residuals(inputs, weight, member, parameters) for member in members]
+    shifts = average_means(residuals, base.groups[0].means.shape)
+
+    def fit_moments() -> tuple[Array, Array, Array]:
+        matrix, offset = _average_maps(inputs, weight, members)
+        root = multiply_matrices(base.whitening.root, matrix)
+        covariance = multiply_by_transpose(
+            root, add_to=compute_covariance(residuals, shifts.means, 1, parameters)
+        )
+        deviations = _compute_center_deviations(inputs, weight, members, base.center)
+        multiply_by_transpose(deviations, add_to=covariance)
+        return root, multiply_matrices(base.center[None], matrix)[0] + offset, covariance
+
+    return shifts, fit_moments
+
+
+def widen_covariance(covariance: Array, errors: Array) -> Array:
+    """Return the float32 ``covariance`` (D, D) plus a multiple of the second moment of ``errors`` (N, D)."""
+    return np.asarray(covariance + multiply_by_transpose(errors) * np.float32(_ERROR_WEIGHT / len(errors)))
 
 
 def move_classes(base: GaussianClasses, move: FeatureMove, neighborhoods: Neighborhoods) -> GaussianClasses:

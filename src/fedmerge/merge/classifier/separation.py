@@ -7,10 +7,11 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.merge.averaging.inputs import AlignedInputs
+from fedmerge.merge.classifier.damping import whiten_covariance
 from fedmerge.merge.classifier.neighbors import find_neighbors
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooling import read_statistics, select_classes
-from fedmerge.merge.classifier.prediction import predict_move, read_unexplained_variance
+from fedmerge.merge.classifier.prediction import predict_moments, read_unexplained_variance, widen_covariance
 from fedmerge.merge.classifier.subset import SharedValues, sample_evenly
 from fedmerge.merge.classifier.whitened_means import pool_whitened_means
 from fedmerge.merge.kernels.float_gemm import multiply_matrices
@@ -19,20 +20,32 @@ from fedmerge.merge.kernels.floats import dot_all, dot_rows
 _MAX_CLASS_COUNT = 2048
 
 
-class PredictedSeparation(NamedTuple):
-    """``ratio`` is the median class's whitened distance from the nearest other one, over that in the base.
+class PredictedClasses(NamedTuple):
+    """What the feature maps predict for a sample of the classes: ``means`` (C, D) and ``covariance`` (D, D).
 
-    ``variance`` is that of the features within classes, as the feature maps predict it.
+    ``base_distances`` (C,) are the whitened distances from the nearest other class in the base's features.
+    The scalar ``variance`` is that of the predicted features within classes.
     """
 
-    ratio: float
-    variance: float
+    means: Array
+    covariance: Array
+    base_distances: Array
+    variance: Array
+
+    def measure_separation(self, errors: Array, parameters: ClassifierParameters) -> float:
+        """Return the median class's distance over that in the base, for ``predict_move``'s ``errors``."""
+        whitening = whiten_covariance(widen_covariance(self.covariance, errors), parameters)
+        distances, is_defined = (
+            _measure_nearest_distances(whitening.whiten_features(self.means)),
+            self.base_distances > 0,
+        )
+        return float(np.median(distances[is_defined] / self.base_distances[is_defined]))
 
 
-def predict_separation(
-    inputs: AlignedInputs, layer: LayerSpec, errors: Array, parameters: ClassifierParameters
-) -> PredictedSeparation | None:
-    """``errors`` are those of ``predict_move``. Return None unless current inputs separate two classes."""
+def predict_classes(
+    inputs: AlignedInputs, layer: LayerSpec, parameters: ClassifierParameters
+) -> PredictedClasses | None:
+    """Return None unless current inputs separate two classes."""
     members = [m for m in read_statistics(inputs, layer, parameters) if m.has_feature_map and not m.age]
     classes = np.unique(np.concatenate([np.zeros(0, int), *(item.statistics.classes for item in members)]))
     if (classes := sample_evenly(classes, _MAX_CLASS_COUNT)).size < 2:
@@ -40,15 +53,13 @@ def predict_separation(
     members = [item for member in members if (item := select_classes(member, classes)).counts.size]
     weight, shared = inputs.get_tensor_spec(str(layer.weight)), SharedValues()
     base = pool_whitened_means([members], (classes.size, weight.shape[1]), shared, parameters)
-    move = predict_move(inputs, weight, members, base, errors, shared, parameters)
-    means = base.groups[0].means
-    moved = move.whitening.whiten_features(multiply_matrices(means, move.root, add_to=move.shifts.means))
-    distances, moved_distances = map(_measure_nearest_distances, (means, moved))
-    if not (is_defined := distances > 0).any():
+    if not ((distances := _measure_nearest_distances(base.groups[0].means)) > 0).any():
         return None
-    ratio = float(np.median(moved_distances[is_defined] / distances[is_defined]))
+    shifts, fit_moments = predict_moments(inputs, weight, members, base, parameters)
+    root, _, covariance = fit_moments()
+    means = multiply_matrices(base.groups[0].means, root, add_to=shifts.means)
     variance = parameters.residual_variance_weight * read_unexplained_variance(inputs, members)
-    return PredictedSeparation(ratio, variance + dot_all(move.root, move.root))
+    return PredictedClasses(means, covariance, distances, np.array(variance + dot_all(root, root)))
 
 
 def _measure_nearest_distances(means: Array) -> Array:

@@ -41,7 +41,8 @@ from fedmerge.merge.shares import normalize_weights
 MOVES_KEY = "reference/moves"
 """Its result has the ``base`` features (N, D), the inputs' mean move from them in each unit order, and the
 ``variance`` of the members' data within classes, in the base's features."""
-_REJECTION_KEY = "reference/rejection"
+REJECTION_KEY = "reference/rejection"
+"""Its result is empty if the regression is reliable, so that nothing is checked."""
 
 
 def list_checked_inputs(plan: MergePlan, rules: MergeRules) -> list[int]:
@@ -81,18 +82,18 @@ class PredictionCheck:
             f"checked/{index}": dict.fromkeys(self.tensor_names, index)
             for index in ([] if self._uploaded_key else [BASE_INDEX, *self.indices])
         }
-        passes = self.passes.build_tasks(models, _REJECTION_KEY)
+        passes = self.passes.build_tasks(models, REJECTION_KEY)
         keys = filter(None, (self._uploaded_key, CLASS_STATISTIC_KEYS.means, *COVARIANCE_KEYS))
         decision_key = str(measurement.decision_key)
         self.tasks = [
-            Task(_REJECTION_KEY, partial(self._assess_decision, decision_key), dependencies=(decision_key,)),
+            Task(REJECTION_KEY, partial(self._assess_decision, decision_key), dependencies=(decision_key,)),
             *passes,
             Task(
                 MOVES_KEY,
                 self._average_moves,
                 tuple(TensorReference(index, key) for key in keys for index in self.indices),
-                (_REJECTION_KEY, outlier_key, *self.alignment_keys, *(task.key for task in passes)),
-                condition_key=_REJECTION_KEY,
+                (REJECTION_KEY, outlier_key, *self.alignment_keys, *(task.key for task in passes)),
+                condition_key=REJECTION_KEY,
             ),
         ]
 
@@ -158,7 +159,7 @@ class PredictionCheck:
 
     def _average_moves(self, context: TaskContext) -> Arrays:
         """The result is empty if the reference gives features of another scale than the members' data."""
-        if not context.get_result(_REJECTION_KEY):
+        if not context.get_result(REJECTION_KEY):
             return {}
         outliers = context.get_result(self._outlier_key)
         accepted = np.flatnonzero(outliers["weight_factors"]).tolist()
@@ -182,7 +183,7 @@ class PredictionCheck:
         near_count = sum(is_near_class_statistics(partial(context.read_tensor, i), base) for i in probes)
         moves = {"base": base, "aligned": aligned - base, "unaligned": unaligned - base}
         variances = [read_variance(partial(context.read_tensor, index)) for index in probes]
-        moves |= context.get_result(_REJECTION_KEY)
+        moves |= context.get_result(REJECTION_KEY)
         moves["variance"] = np.array(statistics.median(variances))
         return moves if 2 * near_count > len(probes) else {}
 

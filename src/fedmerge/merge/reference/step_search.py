@@ -1,6 +1,7 @@
 """Shortens the step if no classifier can be predicted for the backbone that the full step would give.
 
-    moves  ->  change/<component>  ->  features of trial 0  ->  trial/0  ->  features of trial 1  ...  step
+    rejection  -+->  moves, change/<component>  ->  features of trial 0  -+->  trial/0  ->  trial 1 ...  step
+                +->  classes  --------------------------------------------+
 
 *Trial* n runs the base plus 2⁻ⁿ times the inputs' mean change on the checked reference inputs. Its result is
 empty if that step is acceptable, and then so are those of all later trials.
@@ -23,7 +24,7 @@ from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.rebasing import is_trained
 from fedmerge.merge.classifier.calibration import estimate_base_accuracy
 from fedmerge.merge.classifier.layer import list_discriminant_reads
-from fedmerge.merge.classifier.separation import predict_separation
+from fedmerge.merge.classifier.separation import PredictedClasses, predict_classes
 from fedmerge.merge.graph import BASE_INDEX, Arrays, Task, TaskContext
 from fedmerge.merge.kernels.floats import dot_all
 from fedmerge.merge.mean_step import sum_changes
@@ -31,10 +32,11 @@ from fedmerge.merge.memory import estimate_separation_bytes
 from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.outliers.labels import read_base_accuracy
 from fedmerge.merge.preparation import InputPreparer, read_accepted_inputs
-from fedmerge.merge.reference.errors import MOVES_KEY, PredictionCheck, compute_errors
+from fedmerge.merge.reference.errors import MOVES_KEY, REJECTION_KEY, PredictionCheck, compute_errors
 from fedmerge.merge.reference.passes import ScaledChange
 from fedmerge.merge.step import scale_changes
 
+_CLASSES_KEY = "reference/classes"
 _SECONDS_PER_ELEMENT = 1e-9
 _SECONDS_PER_PRODUCT = 2e-11
 _BYTES_PER_ELEMENT = 8
@@ -47,7 +49,7 @@ class StepSearch:
         self._check, self._plan, self._outlier_key = check, check.plan, outliers.key
         self._parameters = check.rules.reference_parameters
         self._layer = check.plan.spec.layers_by_name[str(check.plan.spec.classifier)]
-        self.tasks: list[Task] = []
+        self.tasks = [self._build_classes_task()]
         change_keys, keys = self._add_change_tasks(), [MOVES_KEY]
         for halving_count in range(self._parameters.max_halving_count):
             self._add_trial(halving_count, keys[-1], change_keys)
@@ -55,6 +57,20 @@ class StepSearch:
         function, dependencies = partial(self._shorten_step, keys[1:]), (outliers.key, *keys[1:])
         self.tasks.append(
             Task("reference/step", function, (), dependencies, likely_result=outliers.likely_result)
+        )
+
+    def _build_classes_task(self) -> Task:
+        """Pooling the inputs' statistics takes seconds, and need not wait for the first trial's pass."""
+        plan, size = self._plan, self._plan.spec.feature_count
+        reads = [*list_classifier_reads(plan, self._layer), *list_discriminant_reads(plan, self._layer)]
+        return Task(
+            _CLASSES_KEY,
+            self._predict_classes,
+            tuple(read for read in reads if read.input_index >= 0),
+            (REJECTION_KEY, self._outlier_key, *self._check.alignment_keys),
+            _SECONDS_PER_PRODUCT * size * size * (8 * size + 512 * len(plan.inputs)),
+            REJECTION_KEY,
+            estimate_separation_bytes(plan.spec, len(plan.inputs)),
         )
 
     def _add_change_tasks(self) -> dict[str, str]:
@@ -74,9 +90,9 @@ class StepSearch:
                 f"reference/change/{component.name}",
                 partial(_average_changes, preparer, list(sizes)),
                 list_component_reads(plan, component),
-                (MOVES_KEY, self._outlier_key, *preparer.alignment_keys),
+                (REJECTION_KEY, self._outlier_key, *preparer.alignment_keys),
                 _SECONDS_PER_ELEMENT * len(plan.inputs) * sum(sizes.values()),
-                MOVES_KEY,
+                REJECTION_KEY,
                 _BYTES_PER_ELEMENT * sum(sizes.values()),
             )
             self.tasks.append(task)
@@ -99,14 +115,12 @@ class StepSearch:
         function = partial(self._run_trial, name, fraction, condition_key)
         task = Task(f"reference/{name}", function, (), tuple(keys), condition_key=condition_key)
         if not halving_count:
-            reads = [*list_classifier_reads(plan, self._layer), *list_discriminant_reads(plan, self._layer)]
             size = plan.spec.feature_count
             task = replace(
                 task,
-                reads=tuple(read for read in reads if read.input_index >= 0),
-                dependencies=(*keys, *check.alignment_keys),
-                cost_seconds=_SECONDS_PER_PRODUCT * size * size * (8 * size + 512 * len(plan.inputs)),
-                memory_bytes=estimate_separation_bytes(plan.spec, len(plan.inputs)),
+                dependencies=(*keys, _CLASSES_KEY),
+                cost_seconds=_SECONDS_PER_PRODUCT * 16 * size * size * size,
+                memory_bytes=estimate_separation_bytes(plan.spec, 1),
             )
         self.tasks.append(task)
 
@@ -123,13 +137,25 @@ class StepSearch:
         if (errors := compute_errors(context, features, "aligned", step)) is None:
             is_accepted = False
         elif fraction == 1:
-            is_accepted = self._accepts_full_step(self._read_statistics(context), errors)
+            is_accepted = self._accepts_full_step(context, errors)
         else:
             max_error = self._parameters.max_short_step_error * float(
                 context.get_result(MOVES_KEY)["variance"]
             )
             is_accepted = dot_all(errors, errors) / len(errors) <= max_error
         return {} if is_accepted else {"is_rejected": np.array(True)}
+
+    def _predict_classes(self, context: TaskContext) -> Arrays:
+        """Return the fields of any ``PredictedClasses``, and the ``base_accuracy``."""
+        if not context.get_result(REJECTION_KEY):
+            return {}
+        inputs = self._read_statistics(context)
+        classes = predict_classes(inputs, self._layer, self._check.rules.classifier_parameters)
+        return (
+            classes._asdict() | {"base_accuracy": np.array(_estimate_base_accuracy(inputs))}
+            if classes
+            else {}
+        )
 
     def _read_statistics(self, context: TaskContext) -> AlignedInputs:
         """Return the accepted inputs, with a view that scales only their feature maps."""
@@ -139,24 +165,29 @@ class StepSearch:
         inputs = replace(inputs, permutations=check.read_permutations(context, indices))
         return scale_changes(inputs, Component("", (), ()), outliers["weight_factors"][indices].tolist())
 
-    def _accepts_full_step(self, inputs: AlignedInputs, errors: Array) -> bool:
+    def _accepts_full_step(self, context: TaskContext, errors: Array) -> bool:
         """The more accurate the base is, the smaller the errors must be.
 
         A poor base has little to lose, and its backbone improves only with full steps. But errors that far
         exceed the variance within classes leave a predicted classifier near chance.
         """
-        parameters = self._parameters
-        separation = predict_separation(inputs, self._layer, errors, self._check.rules.classifier_parameters)
-        if separation is None or separation.ratio >= parameters.safe_separation:
+        if not (result := context.get_result(_CLASSES_KEY)):
             return True
-        error, accuracy = dot_all(errors, errors) / len(errors), _estimate_base_accuracy(inputs)
-        if error <= parameters.safe_error * separation.variance:
+        classes = PredictedClasses(*(result[name] for name in PredictedClasses._fields))
+        parameters, variance, accuracy = (
+            self._parameters,
+            float(classes.variance),
+            float(result["base_accuracy"]),
+        )
+        error = dot_all(errors, errors) / len(errors)
+        is_bounded = (
+            context.get_result(MOVES_KEY)["is_measured"] or error <= parameters.max_full_step_error * variance
+        )
+        limit = parameters.error_per_squared_odds * (1 - accuracy) * (1 - accuracy) * variance
+        if error <= parameters.safe_error * variance or (is_bounded and error * accuracy * accuracy <= limit):
             return True
-        is_measured = inputs.context.get_result(MOVES_KEY)["is_measured"]
-        if not is_measured and error > parameters.max_full_step_error * separation.variance:
-            return False
-        limit = parameters.error_per_squared_odds * (1 - accuracy) * (1 - accuracy) * separation.variance
-        return error * accuracy * accuracy <= limit
+        separation = classes.measure_separation(errors, self._check.rules.classifier_parameters)
+        return separation >= parameters.safe_separation
 
     def _shorten_step(self, keys: Sequence[str], context: TaskContext) -> Arrays:
         result, halving_count = (
@@ -168,7 +199,7 @@ class StepSearch:
 
 def _average_changes(preparer: InputPreparer, names: Sequence[str], context: TaskContext) -> Arrays:
     """Return the inputs' mean change of the tensors ``names``, with the step of the earlier stages."""
-    if not context.get_result(MOVES_KEY):
+    if not context.get_result(REJECTION_KEY):
         return {}
     inputs = preparer.read_inputs(context, is_aligned=True)
 
