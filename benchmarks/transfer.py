@@ -15,6 +15,8 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
+import psutil
+
 from benchmarks.merge.updates import create_benchmark_spec, create_member_update
 from benchmarks.round.memory import MemorySampler
 from fedmerge.client import Client, OperatorClient
@@ -50,6 +52,12 @@ def read_cpu_seconds(stat_paths: Sequence[str]) -> float:
     return sum(int(values[11]) + int(values[12]) for values in fields) / os.sysconf("SC_CLK_TCK")
 
 
+def read_tree_seconds(pids: Sequence[int]) -> float:
+    """Include the child processes, such as the relays."""
+    children = [child.pid for pid in pids for child in psutil.Process(pid).children()]
+    return read_cpu_seconds([f"/proc/{pid}/stat" for pid in (*pids, *children)])
+
+
 def upload_update(config_path: Path) -> None:
     update = Update.load(config_path.parent / "update")
     Client(config_path).upload(Update(update.arrays, 1000 + int(config_path.stem)))
@@ -72,9 +80,8 @@ def measure_latencies(operator: OperatorClient, stopped: threading.Event) -> lis
 def measure_phase(name: str, byte_count: int, cluster: LocalCluster, run: Callable[[], object]) -> None:
     pids = [node.pid for node in cluster.nodes.values()]
     stopped = threading.Event()
-    processes = [f"/proc/{pid}/stat" for pid in pids]
     event_loops = [f"/proc/{pid}/task/{pid}/stat" for pid in pids]
-    node_seconds, loop_seconds = read_cpu_seconds(processes), read_cpu_seconds(event_loops)
+    node_seconds, loop_seconds = read_tree_seconds(pids), read_cpu_seconds(event_loops)
     with MemorySampler(pids) as memory, ThreadPoolExecutor(1) as pool:
         latencies = pool.submit(measure_latencies, OperatorClient(cluster.operator_config_path), stopped)
         start_time = time.monotonic()
@@ -86,7 +93,7 @@ def measure_phase(name: str, byte_count: int, cluster: LocalCluster, run: Callab
     gigabytes = byte_count / 1e9
     print(
         f"{name}: {byte_count / seconds / 1e6:.0f} MB/s in {seconds:.1f} s, "
-        f"node CPU {(read_cpu_seconds(processes) - node_seconds) / gigabytes:.2f} s/GB, "
+        f"node CPU {(read_tree_seconds(pids) - node_seconds) / gigabytes:.2f} s/GB, "
         f"of it event loop {(read_cpu_seconds(event_loops) - loop_seconds) / gigabytes:.2f} s/GB, "
         f"node peak {max(memory.peak_bytes.values()) / 1e6:.0f} MB, "
         f"slowest health request {max(latencies.result(), default=0):.2f} s",

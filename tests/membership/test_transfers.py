@@ -1,6 +1,7 @@
 """A slow transfer is no stall."""
 
 import itertools
+from types import SimpleNamespace
 
 import pytest
 
@@ -19,7 +20,7 @@ async def test_stall_is_reported_only_after_the_last_progress(monkeypatch, activ
     def get_progress():
         index = next(sample_indices)
         if index <= ACTIVE_SAMPLE_COUNT and activity == "bytes":
-            transfer.sent_byte_count += 1
+            transfer.request_body = SimpleNamespace(sent_byte_count=index + 1)
         if index <= ACTIVE_SAMPLE_COUNT and activity == "completion":
             with tracker.track_transfer("node-3"):
                 pass

@@ -14,10 +14,12 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from fedmerge.errors import FedmergeError, UnavailableError
-from fedmerge.membership.connector import ResettingConnector
+from fedmerge.membership.connector import RelayedConnector, ResettingConnector
 from fedmerge.membership.disk_errors import convert_disk_error
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.transfers import Transfer, TransferTracker
+from fedmerge.relay.bodies import BulkPayload
+from fedmerge.relay.pool import RelayPool
 
 logger = logging.getLogger(__name__)
 
@@ -65,14 +67,15 @@ def _encode_error(error: FedmergeError) -> web.Response:
 
 
 class PeerClient:
-    """A connection pool to all nodes. Create it inside the event loop."""
+    """A connection pool to all nodes. Create it inside the event loop.
 
-    def __init__(self, ssl_context: ssl.SSLContext) -> None:
-        self._session = aiohttp.ClientSession(
-            connector=ResettingConnector(ssl=ssl_context, limit=0),
-            read_bufsize=_READ_BUFFER_BYTES,
-            cookie_jar=aiohttp.DummyCookieJar(),
-        )
+    Once ``relays`` have started, transfers use separate connections through them.
+    """
+
+    def __init__(self, ssl_context: ssl.SSLContext, relays: RelayPool | None = None) -> None:
+        self._session = _create_session(ResettingConnector(ssl=ssl_context, limit=0))
+        self._relayed_session = _create_session(RelayedConnector(relays)) if relays else self._session
+        self._relays = relays
         # Per node, whether each pending request is a transfer.
         self._pending_timeouts: defaultdict[str, dict[asyncio.Timeout, bool]] = defaultdict(dict)
         self.response_counts: Counter[str] = Counter()
@@ -103,20 +106,24 @@ class PeerClient:
         )
         if is_transfer and time.monotonic() < self._aborted_until.get(node.name, 0.0):
             raise PeerUnreachableError(node.name, TimeoutError())
+        payload = options["data"] if isinstance(options.get("data"), BulkPayload) else None
+        is_relayed = (is_transfer or payload) and self._relays and self._relays.is_started
+        session = self._relayed_session if is_relayed else self._session
         tracking = (
             self.transfers.track_transfer(node.name) if is_transfer else nullcontext(Transfer(node.name))
         )
         try:
             with tracking as transfer:
-                if isinstance(options.get("data"), AsyncIterator):
-                    options["data"] = transfer.count_pieces(options["data"])
+                transfer.request_body = payload
                 async with asyncio.timeout(timeout_seconds) as timeout:
                     self._pending_timeouts[node.name][timeout] = is_transfer
                     try:
-                        async with self._session.request(method, node.peer_url + path, **options) as response:
+                        async with session.request(method, node.peer_url + path, **options) as response:
                             self.response_counts[node.name] += 1
                             if not response.ok:
                                 raise await _decode_error(node, response)
+                            if self._relays:
+                                self._relays.record_body(response.content_length or transfer.byte_count)
                             transfer.response_body = response.content
                             yield response
                     finally:
@@ -141,6 +148,13 @@ class PeerClient:
 
     async def close(self) -> None:
         await self._session.close()
+        await self._relayed_session.close()
+
+
+def _create_session(connector: aiohttp.BaseConnector) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=connector, read_bufsize=_READ_BUFFER_BYTES, cookie_jar=aiohttp.DummyCookieJar()
+    )
 
 
 def _expire_timeouts(timeouts: Iterable[asyncio.Timeout]) -> None:

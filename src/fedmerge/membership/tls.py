@@ -1,4 +1,4 @@
-"""TLS contexts. A node has one certificate, which it presents both as a server and as a client."""
+"""A node's certificate files, and the identity of a peer."""
 
 import ssl
 from datetime import datetime
@@ -8,6 +8,7 @@ from aiohttp import web
 from cryptography import x509
 
 from fedmerge.formats.schema import Schema
+from fedmerge.relay.contexts import TlsRole, create_context
 
 
 def format_serial(serial_number: int) -> str:
@@ -41,21 +42,15 @@ class TlsFiles(Schema):
 
     def create_api_context(self) -> ssl.SSLContext:
         """For the public API, whose callers authenticate with tokens."""
-        context = self._create_context(ssl.Purpose.CLIENT_AUTH)
-        context.num_tickets = 0  # No client resumes a session, and tickets are a third of a handshake's time.
-        return context
+        return self._create_context("api")
 
     def create_peer_server_context(self) -> ssl.SSLContext:
         """For the internal API, which only holders of a certificate from the cluster CA can reach."""
-        context = self.create_api_context()
-        context.verify_mode = ssl.CERT_REQUIRED
-        return context
+        return self._create_context("peer_server")
 
     def create_client_context(self) -> ssl.SSLContext:
         """For requests to other nodes and to etcd."""
-        return self._create_context(ssl.Purpose.SERVER_AUTH)
+        return self._create_context("client")
 
-    def _create_context(self, purpose: ssl.Purpose) -> ssl.SSLContext:
-        context = ssl.create_default_context(purpose, cafile=self.ca_file)
-        context.load_cert_chain(self.identity_file)
-        return context
+    def _create_context(self, role: TlsRole) -> ssl.SSLContext:
+        return create_context(role, str(self.ca_file), str(self.identity_file))

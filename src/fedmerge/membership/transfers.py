@@ -3,11 +3,13 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
 from aiohttp import StreamReader
+
+from fedmerge.relay.bodies import BulkPayload
 
 STALL_TIMEOUT_SECONDS = 15
 """Below the timeouts of a chunk's transfer, and above the time that a merge waits for one silent worker."""
@@ -18,17 +20,13 @@ _SAMPLE_INTERVAL_SECONDS = 1
 @dataclass(eq=False)
 class Transfer:
     node_name: str
-    sent_byte_count: int = 0
+    request_body: BulkPayload | None = None
     response_body: StreamReader | None = None
 
     @property
     def byte_count(self) -> int:
-        return self.sent_byte_count + (self.response_body.total_bytes if self.response_body else 0)
-
-    async def count_pieces(self, pieces: AsyncIterator[memoryview]) -> AsyncIterator[memoryview]:
-        async for piece in pieces:
-            self.sent_byte_count += len(piece)
-            yield piece
+        sent_byte_count = self.request_body.sent_byte_count if self.request_body else 0
+        return sent_byte_count + (self.response_body.total_bytes if self.response_body else 0)
 
 
 class TransferTracker:

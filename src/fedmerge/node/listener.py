@@ -12,6 +12,7 @@ import ssl
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
+from functools import partial
 from typing import NoReturn
 
 from aiohttp import web
@@ -19,6 +20,8 @@ from aiohttp import web
 from fedmerge.concurrency import cancel_tasks
 from fedmerge.node.client_addresses import ClientAddresses
 from fedmerge.protocol.timeouts import limit_retransmission_interval
+from fedmerge.relay.pool import MIN_BULK_BYTES, RelayPool, start_direct_tls
+from fedmerge.relay.transport import RelayedTransport
 
 logger = logging.getLogger(__name__)
 
@@ -33,7 +36,8 @@ _ACCEPT_BATCH_COUNT = 64
 _TCP_ESTABLISHED = 1  # The state is the first byte of Linux's tcp_info.
 _ACCEPT_RETRY_SECONDS = 0.1
 _SWEEP_INTERVAL_SECONDS = 0.5
-_READ_BUFFER_BYTES = 2**18  # A connection whose request waits for memory buffers up to twice this much.
+# A request buffers about twice this much until its handler reads. ``HttpBody`` avoids copying the rest.
+_READ_BUFFER_BYTES = 2**13
 _CLOSE_TIMEOUT_SECONDS = 0.25
 
 
@@ -44,7 +48,11 @@ async def serve_application(
     port: int,
     ssl_context: ssl.SSLContext,
     client_addresses: ClientAddresses | None = None,
+    relays: RelayPool | None = None,
 ) -> AsyncIterator[None]:
+    """With ``relays``, ``ssl_context`` must be one of their contexts."""
+    if relays:
+        application.on_response_prepare.append(partial(_move_bulk_connection, relays))
     runner = web.AppRunner(
         application,
         access_log=None,
@@ -58,7 +66,7 @@ async def serve_application(
     try:
         with _create_socket(address, port) as server_socket:
             listener = _Listener(
-                server_socket, runner.server, ssl_context, client_addresses or ClientAddresses()
+                server_socket, runner.server, ssl_context, client_addresses or ClientAddresses(), relays
             )
             try:
                 yield
@@ -86,6 +94,21 @@ def limit_send_stall(request: web.Request, timeout_seconds: float) -> Iterator[N
         set_timeout(_SEND_TIMEOUT_MILLISECONDS)
 
 
+async def _move_bulk_connection(
+    relays: RelayPool, request: web.Request, response: web.StreamResponse
+) -> None:
+    """A TLS session cannot leave its process, so make the client open another connection."""
+    byte_count = max(request.content.total_bytes, response.content_length or 0)
+    relays.record_body(byte_count)
+    if (
+        byte_count >= MIN_BULK_BYTES
+        and relays.has_capacity
+        and not isinstance(request.transport, RelayedTransport)
+    ):
+        response.force_close()
+        response.headers["Connection"] = "close"
+
+
 def _create_socket(address: str, port: int) -> socket.socket:
     family = socket.AF_INET6 if ":" in address else socket.AF_INET
     server_socket = socket.create_server((address, port), family=family, backlog=_LISTEN_BACKLOG)
@@ -105,7 +128,9 @@ class _Listener:
         server: web.Server,
         ssl_context: ssl.SSLContext,
         client_addresses: ClientAddresses,
+        relays: RelayPool | None,
     ) -> None:
+        self._run_handshake = relays.start_tls if relays else start_direct_tls
         self._socket = server_socket
         self._server = server
         self._ssl_context = ssl_context
@@ -171,9 +196,8 @@ class _Listener:
     async def _start_tls(self, connection: socket.socket, peer: tuple[str, int]) -> None:
         try:
             await self._read_proxy_header(connection, peer)
-            await self._loop.connect_accepted_socket(
-                self._server, connection, ssl=self._ssl_context, ssl_handshake_timeout=IDLE_TIMEOUT_SECONDS
-            )
+            async with asyncio.timeout(IDLE_TIMEOUT_SECONDS):
+                await self._run_handshake(self._server, connection, self._ssl_context)
         except OSError as error:
             logger.debug("A TLS handshake failed: %s", error)
 

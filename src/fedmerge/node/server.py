@@ -24,6 +24,7 @@ from fedmerge.node.coordinator.service import coordinate_cluster
 from fedmerge.node.listener import serve_application
 from fedmerge.node.monitoring.logs import log_event
 from fedmerge.node.monitoring.voter import monitor_voter
+from fedmerge.relay.pool import RelayPool
 
 logger = logging.getLogger(__name__)
 
@@ -73,7 +74,9 @@ async def _serve_histories(config: NodeConfig, startup_api: StartupApi) -> None:
 
 async def _run_services(config: NodeConfig, store: BatchingStore, startup_api: StartupApi) -> None:
     async with AsyncExitStack() as stack:
-        peers = PeerClient(config.tls.create_client_context())
+        relays = RelayPool(config.tls.ca_file, config.tls.identity_file, config.thread_count)
+        stack.push_async_callback(relays.close)
+        peers = PeerClient(relays.contexts["client"], relays)
         stack.push_async_callback(peers.close)
         node = NodeContext(config, store, peers)
         node.repository.events.add_observer(log_event)
@@ -86,9 +89,11 @@ async def _run_services(config: NodeConfig, store: BatchingStore, startup_api: S
         internal_app = web.Application(middlewares=[encode_peer_errors, node.membership.authenticate_peer])
         for service in (*services, node.archive_transfers):
             service.add_routes(internal_app)
-        peer_context = config.tls.create_peer_server_context()
+        peer_context = relays.contexts["peer_server"]
         await stack.enter_async_context(
-            serve_application(internal_app, config.bind_address, config.peer_port, peer_context)
+            serve_application(
+                internal_app, config.bind_address, config.peer_port, peer_context, relays=relays
+            )
         )
         for service in services:
             stack.push_async_callback(service.close)
@@ -97,11 +102,16 @@ async def _run_services(config: NodeConfig, store: BatchingStore, startup_api: S
         stack.push_async_callback(cancel_tasks, [asyncio.create_task(node.history.apply_tombstones())])
 
         api = Api(node)
-        api_context = config.tls.create_api_context()
+        api_context = relays.contexts["api"]
         await startup_api.aclose()
         await stack.enter_async_context(
             serve_application(
-                api.application, config.bind_address, config.api_port, api_context, node.client_addresses
+                api.application,
+                config.bind_address,
+                config.api_port,
+                api_context,
+                node.client_addresses,
+                relays,
             )
         )
         stack.push_async_callback(api.finish_requests)

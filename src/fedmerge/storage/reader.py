@@ -100,8 +100,9 @@ class ChunkReader:
                     is_local = payload is not None
                 payload = payload or await self._copy_cached_part(stored_object, index, part)
                 position += len(payload)
-                async for piece in self._streams.iterate_pieces(payload):
-                    yield piece
+                if len(payload) >= PIECE_BYTES:
+                    await self._streams.wait_for_turn()
+                yield payload
             offset += chunk.size
 
     async def _copy_cached_part(self, stored_object: StoredObject, index: int, part: slice) -> memoryview:

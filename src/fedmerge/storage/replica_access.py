@@ -19,6 +19,8 @@ from fedmerge.membership.link_probes import LinkProber
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
+from fedmerge.relay.bodies import BulkPayload, HttpBody
+from fedmerge.relay.transport import RelayedTransport
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.checksums import SegmentChecksums
 from fedmerge.storage.chunk_store import ChunkStore
@@ -39,6 +41,7 @@ _ABSENCE_PATH = "/internal/storage/confirm_absence"
 _TRANSFER_TIMEOUT_SECONDS = 120.0
 _BATCH_TIMEOUT_SECONDS = 3.0  # Its chunks are then fetched one by one, with hedging.
 _REQUESTS_PER_PEER = 12  # Of each kind. Every concurrent request needs its own TLS connection.
+_RELAYED_READ_BYTES = 2**21  # Each read costs the event loop two calls to threads.
 _WRITE_THREAD_COUNT = 16  # Mostly blocked in fsync, where concurrent calls share a journal commit.
 _READ_THREAD_COUNT = 12
 _VERIFY_THREAD_COUNT = 4
@@ -203,8 +206,7 @@ class ReplicaAccess:
                 is_transfer=not is_low_priority,
                 data=header + replica.payload
                 if is_small
-                else self._streams.iterate_pieces(memoryview(header), replica.payload),
-                headers={"Content-Length": str(len(header) + len(replica.payload))},
+                else BulkPayload((memoryview(header), replica.payload), self._streams.iterate_pieces),
             )
         self.transferred_bytes["replicated"] += len(replica.payload)
 
@@ -225,7 +227,7 @@ class ReplicaAccess:
                 is_transfer=True,
             ) as response,
         ):
-            payload = await self._streams.read_payload(response.content, chunk.size, label)
+            payload = await self._streams.read_payload(HttpBody(response), chunk.size, label)
         self.transferred_bytes["fetched"] += chunk.size
         await self.run_in_thread(verify_payload, payload, chunk, label)
         return payload
@@ -241,7 +243,7 @@ class ReplicaAccess:
                 node, "POST", _BATCH_PATH, data=body, timeout_seconds=_BATCH_TIMEOUT_SECONDS, is_transfer=True
             ) as response,
         ):
-            data = await self._streams.read_payload(response.content, offsets[-1], label)
+            data = await self._streams.read_payload(HttpBody(response), offsets[-1], label)
         self.transferred_bytes["fetched"] += len(data)
         payloads = [data[start:stop] for start, stop in pairwise(offsets)]
 
@@ -318,7 +320,7 @@ class ReplicaAccess:
         header = ChunkHeader.model_validate_json(document.tobytes())
         label = f"Chunk {header.index} of {header.object_id}"
         async with self._budget.reserve_bytes("peers", header.chunk.size):
-            payload = await self._streams.read_payload(request.content, header.chunk.size, label)
+            payload = await self._streams.read_payload(HttpBody(request), header.chunk.size, label)
             replica = await self.run_computation(
                 partial(_verify_replica, header, payload, label), len(payload)
             )
@@ -329,13 +331,14 @@ class ReplicaAccess:
         self.record_activity()
         query = _ReadRequest.model_validate(dict(request.query))
         read_part = partial(self.open_local_replica, query.object_id, query.index)
-        header, piece, _ = await read_part(slice(PIECE_BYTES))
+        size = _RELAYED_READ_BYTES if isinstance(request.transport, RelayedTransport) else PIECE_BYTES
+        header, piece, _ = await read_part(slice(size))
         response = web.StreamResponse(headers={"Content-Length": str(header.chunk.size)})
         await response.prepare(request)
         try:
             await response.write(piece)
-            for offset in range(PIECE_BYTES, header.chunk.size, PIECE_BYTES):
-                await response.write((await read_part(slice(offset, offset + PIECE_BYTES))).payload)
+            for offset in range(size, header.chunk.size, size):
+                await response.write((await read_part(slice(offset, offset + size))).payload)
         except FedmergeError:
             if request.transport is not None:  # The status is sent. A short body makes the peer ask another.
                 request.transport.abort()

@@ -7,6 +7,7 @@ from typing import Protocol
 import numpy as np
 
 from fedmerge.errors import InvalidInputError, UnavailableError
+from fedmerge.relay.bodies import HttpBody
 
 # TLS encrypts a whole write on the event loop, so larger pieces would delay other requests.
 PIECE_BYTES = 512 * 1024
@@ -34,31 +35,38 @@ class StreamScheduler:
         buffer = np.empty(size, np.uint8).data  # Unlike a bytearray, it is not filled with zeros first.
         offset = 0
         while offset < size:
-            if offset >= PIECE_BYTES:
-                await self._wait_for_turn()
+            if offset >= PIECE_BYTES and not (isinstance(stream, HttpBody) and stream.is_relayed):
+                await self.wait_for_turn()
             try:
                 async with asyncio.timeout(self._stall_timeout_seconds):
-                    piece = await stream.read(min(size - offset, PIECE_BYTES))
+                    byte_count = await _read_into(stream, buffer[offset:])
             except TimeoutError:
                 raise UnavailableError(
                     "stream_stalled",
                     f"{label} stalled for {self._stall_timeout_seconds} s after {offset} of {size} bytes.",
                 ) from None
-            if not piece:
+            if not byte_count:
                 raise InvalidInputError(
                     "truncated_chunk", f"{label} ends after {offset} bytes, expected {size}."
                 )
-            buffer[offset : offset + len(piece)] = piece
-            offset += len(piece)
+            offset += byte_count
         return buffer.toreadonly()
 
     async def iterate_pieces(self, *buffers: memoryview) -> AsyncIterator[memoryview]:
         for buffer in buffers:
             for offset in range(0, len(buffer), PIECE_BYTES):
                 if len(buffer) >= PIECE_BYTES:
-                    await self._wait_for_turn()
+                    await self.wait_for_turn()
                 yield buffer[offset : offset + PIECE_BYTES]
 
-    async def _wait_for_turn(self) -> None:
+    async def wait_for_turn(self) -> None:
         async with self._turns:
             await asyncio.sleep(0)
+
+
+async def _read_into(stream: ByteStream, buffer: memoryview) -> int:
+    if isinstance(stream, HttpBody) and (byte_count := await stream.receive_directly(buffer)):
+        return byte_count
+    piece = await stream.read(min(len(buffer), PIECE_BYTES))
+    buffer[: len(piece)] = piece
+    return len(piece)

@@ -14,6 +14,7 @@ from fedmerge.errors import FedmergeError, InvalidInputError, LimitExceededError
 from fedmerge.formats.tensor_file import MAX_HEADER_BYTES, parse_header_size
 from fedmerge.node.listener import limit_send_stall
 from fedmerge.protocol.timeouts import UPLOAD_STALL_TIMEOUT_SECONDS
+from fedmerge.relay.bodies import HttpBody
 from fedmerge.storage.directories import require_free_space
 from fedmerge.storage.settings import StorageSettings
 
@@ -27,19 +28,21 @@ _RESERVED_DISK_BYTES = StorageSettings.reserved_disk_bytes // 2
 IterateRange = Callable[[int, int], AsyncIterator[memoryview]]
 
 
-class ChunkBody:
+class ChunkBody(HttpBody):
     """A ``ByteStream`` that refuses a body of more than ``size`` bytes before it returns the last piece."""
 
     def __init__(self, request: web.Request, size: int) -> None:
-        self._content = request.content
-        self._size = size
+        super().__init__(request)
+        self._max_size = size
         self._offset = 0
 
     async def read(self, n: int, /) -> bytes:
-        piece = await self._content.read(n)
+        piece = await super().read(n)
         self._offset += len(piece)
-        if self._offset >= self._size and await self._content.read(1):
-            raise InvalidInputError("invalid_chunk", f"The chunk has {self._size} bytes; the body has more.")
+        if self._offset >= self._max_size and await super().read(1):
+            raise InvalidInputError(
+                "invalid_chunk", f"The chunk has {self._max_size} bytes; the body has more."
+            )
         return piece
 
 

@@ -1,0 +1,1 @@
+"""Processes that encrypt and decrypt a node's connections, so that its event loop does not."""
