@@ -3,6 +3,7 @@
 Each one reads the federation record first and so guards on it: it commits only in the round that it saw.
 """
 
+import asyncio
 import uuid
 from collections.abc import Awaitable, Callable
 
@@ -15,7 +16,7 @@ from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Acceptance, Federation, Participation, Upload, UploadReference
 from fedmerge.rounds.repeated_merges import check_unblinded_upload
 from fedmerge.rounds.repeated_trainings import find_counted_upload
-from fedmerge.rounds.repository import Transaction
+from fedmerge.rounds.repository import Reader, Transaction
 from fedmerge.rounds.upload_status import describe_closed_round
 from fedmerge.rounds.upload_status import read_participation as read_participation
 from fedmerge.rounds.upload_status import read_upload as read_upload
@@ -149,6 +150,17 @@ async def advance_upload(
             "upload_accepted", federation_name, round=upload.round, member=member, size=stored_object.size
         )
     return await resolve_upload(transaction, federation, upload)
+
+
+async def may_commit_upload(reader: Reader, federation: Federation, upload_id: str, member: str) -> bool:
+    """Return whether ``advance_upload`` would find the upload pending, and would not reject it."""
+    number = federation.round.number
+    upload, participation = await asyncio.gather(
+        read_visible_upload(reader, federation, upload_id, member),
+        read_participation(reader, federation.name, number, member),
+    )
+    is_current = upload.state == "pending" and upload.round == number
+    return is_current and _find_commit_refusal(federation, upload, participation) is None
 
 
 async def reject_pending_upload(

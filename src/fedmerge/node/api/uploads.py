@@ -132,7 +132,7 @@ def _report_backlogs(membership: Membership) -> web.Response:
 
 async def _receive_chunk(call: Call, part_index: int | None) -> None:
     upload_id, index = call.request.match_info["upload_id"], call.get_integer("index")
-    if (await _advance_upload(call, upload_id)).state != "pending":
+    if not await _is_upload_pending(call, upload_id):
         return
     async with _explain_failure(call, upload_id):
         plan = await call.node.get_upload_plan(call.federation.name, upload_id)
@@ -321,6 +321,14 @@ async def _advance_upload(call: Call, upload_id: str) -> UploadStatus:
     """Return the status of the caller's upload, or raise the reason for which it cannot count."""
     status = await call.run_transaction(uploads.advance_upload, upload_id, call.get_member())
     return status.raise_if_rejected()
+
+
+async def _is_upload_pending(call: Call, upload_id: str) -> bool:
+    """Like ``_advance_upload``. The usual answer takes one round trip to the metadata store, not four."""
+    return (
+        await uploads.may_commit_upload(call.node.repository, call.federation, upload_id, call.get_member())
+        or (await _advance_upload(call, upload_id)).state == "pending"
+    )
 
 
 async def _commit_upload(call: Call, upload_id: str, written: StoredObject | None = None) -> UploadStatus:
