@@ -193,12 +193,15 @@ def main():
     # Before fedmerge is imported, because it binds time.time as a default argument.
     install_machine_faults(control_directory, node_name)
     from fedmerge import cli
+    from fedmerge.node.executor import coordinator
     from tests.history.planted_bugs import install_planted_bugs
 
     install_planted_bugs(lambda name: name in read_control(control_directory / "bug").split())
     install_holds(control_directory)
     if (control_directory / "result-files").exists():
         install_result_files(control_directory, node_name)
+    if int(node_name[-1], 36) % 2:  # As coordinators, these nodes let the workers store even a small model.
+        coordinator.MAX_COLLECTED_BYTES = 0
     install_path_log(control_directory / f"{node_name}.paths")
     cli.main(arguments)
 

@@ -13,6 +13,7 @@ import numpy as np
 from aiohttp import web
 
 from fedmerge.cluster.certificates import CertificateAuthority
+from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.formats.spec import create_mlp_spec
 from fedmerge.formats.update import Update
 from fedmerge.membership.disk import load_disk_id
@@ -21,6 +22,7 @@ from fedmerge.membership.peers import PeerClient, encode_peer_errors
 from fedmerge.membership.records import NODE_PREFIX, NodeRecord, build_record_writes
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.sqlite import SqliteStore, create_database
+from fedmerge.storage.composition import describe_file
 from fedmerge.storage.health import has_lost_chunk
 from fedmerge.storage.object_index import build_commit, build_deletion
 from fedmerge.storage.service import StorageService
@@ -254,3 +256,10 @@ class StorageCluster:
         for node in self.nodes.values():
             await node.membership.refresh()
         return all(node.membership.is_live(name) for node in self.nodes.values() for name in self.nodes)
+
+
+async def store_with_delegate(storage, content, delegate):
+    async def read_payload(index):
+        return content[index * MAX_CHUNK_BYTES :][:MAX_CHUNK_BYTES]
+
+    return await storage.store_chunks(describe_file([content]), read_payload, delegate)

@@ -22,15 +22,15 @@ async def test_retries_of_a_publication_complete_one_object(start_cluster):
     await cluster.stop_node("node1")
     for _ in range(3):
         with pytest.raises(UnavailableError):
-            await store_files(storage, {"model": ARRAYS}, {})
+            await store_files(storage, {"model": ARRAYS})
     await cluster.start_node("node1")
     for name in cluster.nodes:
-        record = (await store_files(cluster.get_storage(name), {"model": ARRAYS}, {}))["model"].stored_object
+        record = (await store_files(cluster.get_storage(name), {"model": ARRAYS}))["model"].stored_object
     assert cluster.list_object_ids() == {record.object_id}
     assert cluster.list_holders(record.object_id, 0) == {"node0", "node1"}
 
     assert await cluster.apply(build_commit(record))
-    for file in (await store_files(storage, {"model": ARRAYS, "mean_step": ARRAYS}, {})).values():
+    for file in (await store_files(storage, {"model": ARRAYS, "mean_step": ARRAYS})).values():
         assert await cluster.apply(build_commit(file.stored_object))
 
 

@@ -9,7 +9,7 @@ from fedmerge.formats.update import Update
 from fedmerge.membership.records import NodeState
 from fedmerge.storage.object_index import build_commit, build_deletion
 from fedmerge.storage.replica_access import ReplicaAccess
-from tests.storage.storage_cluster import Upload, create_stream, create_update
+from tests.storage.storage_cluster import Upload, create_stream, create_update, store_with_delegate
 from tests.support.waiting import wait_until_async
 
 pytestmark = pytest.mark.anyio
@@ -195,7 +195,7 @@ async def test_file_is_stored_whole_whatever_its_delegate_does(start_cluster, be
         parts = [payload[:100], payload[100:]][:: -1 if behavior == "has_other_bytes" else 1]
         return [] if behavior == "declines" else await worker_storage.store_chunk(header, parts, position)
 
-    stored_object = await storage.store_parts([content[:7], content[7:7], content[7:]], delegate_chunk)
+    stored_object = await store_with_delegate(storage, content, delegate_chunk)
     assert [len(names) for names in stored_object.replicas] == [3, 3]
     assert await read_object(cluster.get_storage("node2"), stored_object) == content
     assert (storage.get_counters()["replicated_bytes"] == 0) == (behavior == "stores")

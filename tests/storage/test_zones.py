@@ -10,7 +10,7 @@ from fedmerge.membership.records import NodeState
 from fedmerge.membership.topology import Redundancy
 from fedmerge.storage.object_index import build_commit
 from fedmerge.storage.writer import WriteGoal
-from tests.storage.storage_cluster import Upload, create_update, wait_for_replicas
+from tests.storage.storage_cluster import Upload, create_update, store_with_delegate, wait_for_replicas
 from tests.support.waiting import wait_until_async
 
 pytestmark = pytest.mark.anyio
@@ -50,7 +50,8 @@ async def test_every_kind_of_write_reaches_two_zones(start_cluster, replicas):
     for record in (
         await storage.confirm_replicas(chunked.plan),
         await storage.store_update(whole.plan, whole.update.arrays),
-        *[await storage.store_parts(parts, delegate) for delegate in (None, store_on_worker) * 5],
+        *[await storage.store_parts(parts) for _ in range(5)],
+        *[await store_with_delegate(storage, parts[0], store_on_worker) for _ in range(5)],
     ):
         assert count_min_zones(cluster, record, zones) == 2
         assert min(map(len, record.replicas)) >= replicas

@@ -158,7 +158,10 @@ class StorageService:
         self.store_file = files.store_file
         self.store_bytes = files.store_bytes
         self.store_parts = files.store_parts
+        self.store_chunks = files.store_chunks
         self.store_chunk = files.store_chunk
+        self.list_file_targets = files.list_file_targets
+        self.confirm_file = files.confirm_file
         self.reimporter = Reimporter(
             metadata, self._access, targets, writer, self._replicator, self._repairer
         )

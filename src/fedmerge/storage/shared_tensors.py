@@ -41,6 +41,11 @@ async def read_model_offsets(storage: StorageService, model: StoredObject) -> di
     return await asyncio.to_thread(parse_tensor_offsets, header)
 
 
+def is_worth_sharing(tensor_sizes: Mapping[str, int], unchanged_names: Collection[str]) -> bool:
+    unchanged_bytes = sum(tensor_sizes[name] for name in unchanged_names)
+    return unchanged_bytes > MIN_SHARED_FRACTION * sum(tensor_sizes.values())
+
+
 async def store_changed_tensors(
     storage: StorageService, arrays: Mapping[str, Array], unchanged_names: Collection[str], base: StoredObject
 ) -> StoredFile | None:
@@ -48,8 +53,7 @@ async def store_changed_tensors(
 
     ``unchanged_names`` is only a hint: a tensor is shared if its bytes equal those in the model ``base``.
     """
-    unchanged_bytes = sum(arrays[name].nbytes for name in unchanged_names)
-    if unchanged_bytes <= MIN_SHARED_FRACTION * sum(array.nbytes for array in arrays.values()):
+    if not is_worth_sharing({name: array.nbytes for name, array in arrays.items()}, unchanged_names):
         return None
     header, *payloads = await asyncio.to_thread(list, serialize_tensors(arrays))
     tensors = dict(zip(list_file_order(arrays), payloads, strict=True))

@@ -8,6 +8,7 @@ import uuid
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -52,6 +53,15 @@ def set_object_owner(deletion_key: str) -> Iterator[None]:
         owner_deletion_key.reset(token)
 
 
+def plan_positions(chunk_count: int, seed: str) -> list[float]:
+    """Even positions balance the nodes. Shuffled, they let a reader in file order use all nodes at once."""
+    generator = random.Random(seed)
+    rotation = generator.random()
+    positions = [(rotation + index / chunk_count) % 1 for index in range(chunk_count)]
+    generator.shuffle(positions)
+    return positions
+
+
 class VersionFileWriter:
     def __init__(
         self,
@@ -77,10 +87,8 @@ class VersionFileWriter:
         """Store ``data`` as a new object, spread over the nodes. It is deleted unless it is committed."""
         return await self.store_parts([memoryview(data)])
 
-    async def store_parts(
-        self, parts: Sequence[memoryview], delegate: ChunkDelegate | None = None, retry_key: str | None = None
-    ) -> StoredObject:
-        """Like ``store_bytes``, for a concatenation. This node writes the chunks that ``delegate`` omits.
+    async def store_parts(self, parts: Sequence[memoryview], retry_key: str | None = None) -> StoredObject:
+        """Like ``store_bytes``, for a concatenation.
 
         An uncommitted object with the same ``retry_key``, owner and bytes is completed, so that retries
         need no more disk space. The objects of one transaction need different keys.
@@ -95,14 +103,24 @@ class VersionFileWriter:
             return describe_chunk(payload, (len(payload),))
 
         descriptions = (self._access.run_in_thread(describe_payload, index) for index in range(len(offsets)))
-        chunks = tuple(await asyncio.gather(*descriptions))
+        chunks = await asyncio.gather(*descriptions)
+        return await self.store_chunks(
+            chunks, partial(self._access.run_in_thread, read_payload), retry_key=retry_key
+        )
+
+    async def store_chunks(
+        self,
+        chunks: Sequence[ChunkDescriptor],
+        read_payload: Callable[[int], Awaitable[memoryview]],
+        delegate: ChunkDelegate | None = None,
+        retry_key: str | None = None,
+        planned_positions: Sequence[float] = (),
+    ) -> StoredObject:
+        """Like ``store_parts``. This node reads and writes only the chunks that ``delegate`` omits."""
         process_ids = self._confirmer.get_process_ids()
-        locations = await self._open_object(chunks, retry_key or uuid.uuid4().hex)
-        object_id, generator = locations.object_id, random.Random(locations.object_id)
-        # Even positions balance the nodes. Shuffled, they let a reader in file order use all nodes at once.
-        rotation = generator.random()
-        positions = [(rotation + index / len(offsets)) % 1 for index in range(len(offsets))]
-        generator.shuffle(positions)
+        locations = await self._open_object(tuple(chunks), retry_key or uuid.uuid4().hex)
+        object_id = locations.object_id
+        positions = planned_positions or plan_positions(len(chunks), object_id)
         delegated_indices: list[int] = []
         local_slots = asyncio.Semaphore(_CHUNK_CONCURRENCY)
 
@@ -118,7 +136,7 @@ class VersionFileWriter:
                 locations.holders[index] = written
             else:
                 async with local_slots:
-                    replica = Replica(header, await self._access.run_in_thread(read_payload, index))
+                    replica = Replica(header, await read_payload(index))
                     held = locations.get_coverage(index)
                     locations.holders[index] += await self._write_chunk(replica, positions[index], held)
 
@@ -127,15 +145,29 @@ class VersionFileWriter:
         logger.info(
             "Stored %s in %d chunks, %d of them by delegation",
             object_id,
-            len(offsets),
+            len(chunks),
             len(delegated_indices),
         )
         return await self._confirmer.confirm_writes(locations, positions, process_ids)
 
+    def list_file_targets(self, position: float) -> list[str]:
+        """Return the nodes that probably get the chunk at ``position``."""
+        return [node.name for node in self._targets.list_likely_holders(position)]
+
+    async def confirm_file(self, stored: StoredObject) -> StoredObject:
+        """Return a new record of an uncommitted object, with enough replicas on the active nodes.
+
+        Raise a ``ConflictError`` with the code ``chunks_missing`` if a chunk has no replica.
+        """
+        positions = plan_positions(len(stored.chunks), stored.object_id)
+        return await self._confirmer.confirm_object(
+            stored.object_id, stored.chunks, positions, set(stored.disk_ids)
+        )
+
     async def store_chunk(
         self, header: ChunkHeader, parts: Sequence[memoryview], position: float
     ) -> list[NodeRecord]:
-        """Write a chunk for another node's ``store_parts``, if the joined ``parts`` match ``header``."""
+        """Write a chunk for another node's ``store_chunks``, if the joined ``parts`` match ``header``."""
         self._access.record_activity()
         payload = await self._access.run_in_thread(join_parts, parts)
         label = f"Chunk {header.index} of {header.object_id}"

@@ -27,6 +27,7 @@ from fedmerge.node.coordinator.stalls import (
     resign_on_stall,
 )
 from fedmerge.node.executor import outputs
+from fedmerge.node.executor.remote_arrays import has_remote_arrays
 from fedmerge.node.executor.result_files import CorruptResultError
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
 from fedmerge.rounds import lifecycle, merge_requests, progression
@@ -169,7 +170,7 @@ class RoundDriver:
     async def _publish_round(self, federation: Federation, seal_id: str) -> None:
         """Retry until the round is published, or the driver cancels this task for a void seal."""
         owner_deletion_key.set(get_deletion_key(federation.id).path)
-        request, result, failure_count = None, None, 0
+        request, result, files, failure_count = None, None, None, 0
         availability, is_bisected = AvailabilityTracker(self._node, self._name), False
         timer = ResignationTimer(self._node, seal_id, self._resign_lease)
         async with resign_on_stall(self._node, self._activities, seal_id, self._resign_lease):
@@ -189,7 +190,7 @@ class RoundDriver:
                     if copies := [item for item in request.inputs if item is not first_inputs[item.digest]]:
                         # A copy would fill the quorum, and count as a second input that hides a third.
                         return await self._reject_inputs(seal_id, request, copies, DUPLICATE_REPORT)
-                    files = None
+                    is_retry = result is not None
                     if result is None:
                         result, files = await merge_on_cluster(
                             self._node,
@@ -201,7 +202,7 @@ class RoundDriver:
                             may_resume=not failure_count,  # A kept result may have caused the failure.
                             finish_early_merge=self._early_merger.find_merge(request),
                         )
-                    return await self._store_and_publish(request, result, files, seal_id)
+                    return await self._store_and_publish(request, result, files, seal_id, is_retry)
                 except Exception as error:
                     logger.warning(
                         "Round %d of %s cannot be published yet: %s",
@@ -212,7 +213,10 @@ class RoundDriver:
                     )
                     self._activities[seal_id] = MergeActivity(error=describe_delay(self._node, error))
                     failure_count += 1
-                    if isinstance(error, CorruptResultError):
+                    if (
+                        isinstance(error, CorruptResultError)
+                        or describe_error(error).code == "chunks_missing"
+                    ):
                         result = None
                     with suppress(FedmergeError):  # The next attempt fails in the same way.
                         if request and (report := convert_to_report(error)):
@@ -287,6 +291,7 @@ class RoundDriver:
         result: MergeResult,
         files: dict[FileKind, StoredFile] | None,
         seal_id: str,
+        is_retry: bool,
     ) -> None:
         if any(report.rejection_code for report in result.input_reports.values()):
             await self._run_transaction(
@@ -297,13 +302,19 @@ class RoundDriver:
             )
             return
 
-        async def store_files(is_retry: bool) -> dict[FileKind, StoredFile]:
+        async def store_files(has_conflicted: bool) -> dict[FileKind, StoredFile]:
             """The merge has usually stored them. A retry needs new replicas on the active nodes."""
-            if is_retry:
+            storage = self._node.storage
+            if has_conflicted:
                 await self._node.membership.refresh()
-            elif files is not None:
+            elif files is not None and not is_retry:
                 return files
-            return await outputs.store_files(self._node.storage, result.files, delegates={})
+            if files is None or not has_remote_arrays(result):
+                return await outputs.store_files(storage, result.files)
+            return {
+                kind: file._replace(stored_object=await storage.confirm_file(file.stored_object))
+                for kind, file in files.items()
+            }
 
         await self._repository.run_transaction(
             partial(

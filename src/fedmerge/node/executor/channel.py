@@ -11,13 +11,13 @@ from pydantic import TypeAdapter
 
 from fedmerge.formats.tensor_file import get_array_bytes
 from fedmerge.merge.graph import Arrays
-from fedmerge.node.executor.messages import Message
+from fedmerge.node.executor.messages import ArrayTable, Message
 
 # Increment the number in a release that changes a task's key or result. Nodes with different task graphs then
 # refuse each other's channels, and a merge runs on the nodes of its coordinator's release.
 CHANNEL_PATH = "/internal/task-graphs/3/merges/{run_id}"
 RESULT_PATH = CHANNEL_PATH + "/result"
-STORE_PATH = CHANNEL_PATH + "/store"
+OUTPUT_PATH = CHANNEL_PATH + "/output"
 KEEPALIVE_INTERVAL_SECONDS = 0.25
 READ_TIMEOUT_SECONDS = 10.0
 """A worker sends keepalives, and serves results from memory. So a longer silence is a stalled connection."""
@@ -25,15 +25,18 @@ _LENGTH_BYTES = 4
 _WRITE_BYTES = 2**20
 
 
-_Header = tuple[Message, list[tuple[str, str, tuple[int, ...]]]]  # With each array's name, dtype and shape.
+_Header = tuple[Message, ArrayTable]
 _HEADER_ADAPTER = TypeAdapter[_Header](_Header)
+
+
+def describe_arrays(arrays: Arrays) -> ArrayTable:
+    return tuple((name, array.dtype.name, array.shape) for name, array in arrays.items())
 
 
 def encode_message(message: Message, arrays: Arrays | None = None) -> Iterator[bytes | memoryview]:
     """Yield the message in parts that are small enough not to block the event loop."""
     arrays = {name: np.asarray(array) for name, array in (arrays or {}).items()}
-    table = [(name, array.dtype.name, array.shape) for name, array in arrays.items()]
-    text = _HEADER_ADAPTER.dump_json((message, table))
+    text = _HEADER_ADAPTER.dump_json((message, describe_arrays(arrays)))
     yield len(text).to_bytes(_LENGTH_BYTES, "little") + text
     for array in arrays.values():
         data = get_array_bytes(array)

@@ -32,6 +32,7 @@ class ResultCollector:
         self._find_inline_result = find_inline_result
         self._fetch_slots = asyncio.Semaphore(MAX_FETCH_COUNT)
         self._collections: dict[str, asyncio.Task[str | None]] = {}
+        self._holders: dict[str, str] = {}  # Of each collection.
         self._prefetches: dict[str, asyncio.Task[Arrays | None]] = {}  # By the key of the speculative task.
 
     def set_graph(self, graph: TaskGraph, spiller: ResultSpiller) -> None:
@@ -58,6 +59,12 @@ class ResultCollector:
             if superseded := self._collections.get(key):
                 superseded.cancel()
             self._collections[key] = asyncio.create_task(self._collect_result(key, holder))
+            self._holders[key] = holder
+
+    def request_result(self, key: str, holder: str) -> None:
+        """Collect the final result ``key``, unless that has started with the same ``holder``."""
+        if self._holders.get(key) != holder:
+            self.add_result(key, holder)
 
     async def wait_for_result(self, key: str) -> str | None:
         """Return the error's message if the holder of the final result ``key`` failed."""

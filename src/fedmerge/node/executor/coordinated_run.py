@@ -5,11 +5,11 @@ import logging
 import math
 import time
 from collections import Counter, deque
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property, partial
-from typing import Any
+from typing import Any, TypeVar
 
 from pydantic import ValidationError
 
@@ -20,26 +20,29 @@ from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.merge.graph import Arrays, Task, TaskGraph
 from fedmerge.merge.local_executor import ProgressCallback, compute_priorities
-from fedmerge.node.executor import channel, messages, outputs
+from fedmerge.node.executor import channel, messages
 from fedmerge.node.executor.arrivals import ChunkArrivals
 from fedmerge.node.executor.chunk_locations import Chunk
 from fedmerge.node.executor.collector import ResultCollector
 from fedmerge.node.executor.inputs import list_task_chunks
 from fedmerge.node.executor.job import InputCatalog
+from fedmerge.node.executor.remote_arrays import describe_remote_result, join_remote_results
 from fedmerge.node.executor.result_files import ResultSpiller
 from fedmerge.node.executor.scheduler import Scheduler, TaskInfo
 from fedmerge.node.executor.speculation import is_refuted
 from fedmerge.node.executor.timeline import Timeline
 from fedmerge.node.executor.worker import Worker
+from fedmerge.node.executor.worker_run import ResultUnavailableError
 from fedmerge.storage.records import StoredObject
 
 logger = logging.getLogger(__name__)
 
 _FINAL_KEY = "collect"
 _JOIN_TIMEOUT_SECONDS = 3.0  # How much later than the coordinator's own worker another may be ready.
-_STORE_TIMEOUT_SECONDS = 8.0  # The coordinator then writes the chunk itself.
 _CLOSE_TIMEOUT_SECONDS = 0.1
 _MAX_CONNECTION_COUNT = 4  # Per worker and run.
+
+_Value = TypeVar("_Value")
 
 
 class TaskInputError(UnavailableError):
@@ -166,8 +169,7 @@ class CoordinatedRun:
         self._events: asyncio.Queue[tuple[str, _Event, Arrays]] = asyncio.Queue()
         self._deferred_events: deque[tuple[str, _Event, Arrays]] = deque()  # Until the scheduler exists.
         self._results: dict[str, Arrays] = {}
-        self._producers: dict[str, str] = {}
-        self._nodes: dict[str, NodeRecord] = {}
+        self._tables: dict[str, messages.ArrayTable] = {}  # Of the large results.
         self._collector = ResultCollector(partial(worker.fetch_result, run_id), self._find_inline_result)
         self._timeline = timeline
         self._timer = asyncio.create_task(self._send_keepalives())
@@ -180,7 +182,7 @@ class CoordinatedRun:
                 self._connections[node.name] = self._open_connection(node, job_message)
 
     def _open_connection(self, node: NodeRecord, job_message: bytes) -> _Connection:
-        self._nodes[node.name], connection = node, _Connection(job_message)
+        connection = _Connection(job_message)
         self._connection_counts[node.name] += 1
         self._receivers[node.name] = asyncio.create_task(self._receive_messages(node, connection))
         return connection
@@ -208,49 +210,23 @@ class CoordinatedRun:
         finally:
             await cancel_tasks([self._timer, *self._receivers.values(), *self._collector.list_transfers()])
 
-    def locate_results(
-        self, keys: Mapping[str, str], results: Mapping[str, Arrays]
-    ) -> dict[str, list[outputs.ResultSource]]:
-        """Return the sources of each array's consecutive parts, given its key in ``results``."""
-        return {
-            name: [
-                outputs.ResultSource(
-                    part,
-                    self._scheduler.get_holder(part) or self._producers[part],
-                    results[part][name].nbytes,
-                )
-                for part in self._graph.list_parts(key)
-            ]
-            for name, key in keys.items()
-        }
+    @property
+    def worker_names(self) -> Set[str]:
+        return self._connections.keys()
 
-    async def store_chunk(self, name: str, command: messages.StoreChunk) -> list[NodeRecord]:
-        """Return the chunk's holders, or none if a worker with a part of it has left the run or is slow."""
-        holders = {item.holder for item in command.ranges}
-        if not holders <= self._connections.keys() or any(map(self._peers.transfers.is_slow, holders)):
-            return []
-        body = await self._peers.request_bytes(
-            self._nodes[name],
-            "POST",
-            channel.STORE_PATH.format(run_id=self.run_id),
-            data=command.model_dump_json(),
-            timeout_seconds=_STORE_TIMEOUT_SECONDS,
-            is_transfer=True,
-        )
-        return messages.ChunkStored.decode_stored(body).holders
-
-    async def execute_tasks(
+    async def start_tasks(
         self,
         catalog: InputCatalog,
         graph: TaskGraph,
         spiller: ResultSpiller,
         chunk_holders: dict[Any, list[str]],
         pending_indices: set[int],
-    ) -> dict[str, Arrays]:
-        """Return the results of ``graph.result_keys``. Call this after ``wait_for_workers``."""
+        collects_early: bool,
+    ) -> None:
+        """Call this after ``wait_for_workers``. ``collects_early`` fetches each final result at once."""
+        self._collects_early = collects_early
         tasks = await asyncio.to_thread(_describe_tasks, catalog, graph)
-        self._graph, self._tasks, self._final_keys = graph, tasks, frozenset(tasks[_FINAL_KEY].dependencies)
-        self._catalog = catalog
+        self._graph, self._tasks, self._catalog = graph, tasks, catalog
         self._collector.set_graph(graph, spiller)
         absent_chunks = {
             chunk: names for chunk, names in chunk_holders.items() if chunk.input_index in pending_indices
@@ -269,23 +245,63 @@ class CoordinatedRun:
         for name, key in self._scheduler.predict_blocked_assignments():
             self._connections[name].send_message(messages.PrefetchBase(key))
         self._timeline.record_stage("scheduler")
+
+    async def collect_results(self) -> dict[str, Arrays]:
+        """Return the results of ``graph.result_keys``."""
+        await self._fetch_results(self._graph.result_keys)
+        return {key: self._get_local_result(key) for key in self._graph.result_keys}
+
+    async def describe_results(self) -> dict[str, Arrays]:
+        """Like ``collect_results``, with a ``RemoteArray`` for each array of a large output."""
+        graph = self._graph
+
+        def is_described(key: str) -> bool:
+            return bool(key != graph.summary_key and self._scheduler.get_holder(key) and self._tables[key])
+
+        await self._fetch_results(graph.result_keys, is_described)
+        results = {
+            key: describe_remote_result(key, str(self._scheduler.get_holder(key)), self._tables[key])
+            if is_described(key)
+            else self._get_local_result(key)
+            for key in graph.result_keys
+        }
+        splits = graph.list_split_results(results)
+        return results | {key: join_remote_results(parts) for key, parts in splits.items()}
+
+    async def use_results(self, use: Callable[[dict[str, Arrays]], Awaitable[_Value]]) -> _Value:
+        """Return ``use(describe_results())``. Repeat it without each holder that fails."""
         while True:
-            while not self._scheduler.is_final_task_ready:
-                self._dispatch_tasks(self._scheduler.assign_tasks(time.monotonic()))
-                self._handle_event(*await self._events.get())
-                while not self._events.empty():
-                    self._handle_event(*self._events.get_nowait())
-                if self._on_progress:
-                    self._on_progress(len(tasks) - 1 - self._scheduler.pending_count, len(tasks) - 1)
-            self._timeline.record_stage("tasks")
-            if await self._collect_results():
-                self._timeline.record_stage("collection")
-                path = self._timeline.format_critical_path(lambda key: tasks[key].dependencies)
-                fields = {"task_end_times": self._timeline.task_end_times}
-                summary = self._timeline.format_summary()
-                logger.info("Merged in %s. Critical path: %s", summary, path, extra={"fields": fields})
-                collected = self._collector.results
-                return {key: collected.get(key) or self._get_result(key) for key in self._final_keys}
+            try:
+                return await self.wait_for(use(await self.describe_results()))
+            except ResultUnavailableError as error:
+                self._remove_worker(error.holder, error.message)
+
+    async def wait_for(self, awaitable: Awaitable[_Value]) -> _Value:
+        """Handle the workers' events meanwhile, so that a lost result is computed again at once."""
+        task = asyncio.ensure_future(awaitable)
+        task.add_done_callback(lambda _: self._events.put_nowait((self._node_name, _TimerFired(), {})))
+        try:
+            while not task.done():
+                await self._advance_tasks()
+            return task.result()
+        finally:
+            await cancel_tasks([task])
+
+    def log_tasks(self) -> None:
+        path = self._timeline.format_critical_path(lambda key: self._tasks[key].dependencies)
+        summary, fields = self._timeline.format_summary(), {"task_end_times": self._timeline.task_end_times}
+        logger.info("Merged in %s. Critical path: %s", summary, path, extra={"fields": fields})
+
+    async def _advance_tasks(self) -> None:
+        self._dispatch_tasks(self._scheduler.assign_tasks(time.monotonic()))
+        self._handle_event(*await self._events.get())
+        while not self._events.empty():
+            self._handle_event(*self._events.get_nowait())
+        if self._on_progress:
+            self._on_progress(len(self._tasks) - 1 - self._scheduler.pending_count, len(self._tasks) - 1)
+
+    def _get_local_result(self, key: str) -> Arrays:
+        return self._collector.results.get(key) or self._get_result(key)
 
     def _get_result(self, key: str) -> Arrays:
         """Return an inline result. No worker reports that of a task with an empty condition."""
@@ -325,15 +341,16 @@ class CoordinatedRun:
                 self._scheduler.add_worker(name, event.thread_count)
             return
         match event:
-            case messages.TaskCompleted(key, size, seconds):
+            case messages.TaskCompleted(key, size, seconds, table):
                 self._timeline.record_task(name, key, seconds)
-                self._producers[key] = name
+                self._tables[key] = table or self._tables.get(key, ())
                 if arrays:
                     self._results[key] = arrays
                     self._connections[name].inline_keys.add(key)
                 for holder_name, released_key in self._scheduler.complete_task(name, key, size, seconds):
                     self._connections[holder_name].send_message(messages.ReleaseResult(released_key))
-                self._collector.add_result(key, name if self._scheduler.get_holder(key) == name else None)
+                if self._collects_early:
+                    self._collector.add_result(key, name if self._scheduler.get_holder(key) == name else None)
             case messages.ChunksArrived(chunks):
                 self._scheduler.add_chunks(self._arrivals.add_report(name, chunks))
             case _InputsAccepted(records):
@@ -377,17 +394,28 @@ class CoordinatedRun:
                     connection.send_message(messages.TaskResult(dependency), self._get_result(dependency))
             connection.send_message(messages.RunTask(key, holders))
 
-    async def _collect_results(self) -> bool:
-        """Wait for the large final results. Return False if a holder failed, after removing it."""
-        failures: dict[str, str] = {}
-        for key in self._tasks[_FINAL_KEY].dependencies:
-            if (holder := self._scheduler.get_holder(key)) and (
-                reason := await self._collector.wait_for_result(key)
-            ):
-                failures[holder] = reason
-        for holder, reason in failures.items():
-            self._remove_worker(holder, reason)
-        return not failures
+    async def _fetch_results(
+        self, keys: Iterable[str], is_excluded: Callable[[str], bool] = lambda key: False
+    ) -> None:
+        """Finish all tasks, and wait for the large results of ``keys``. Remove each holder that fails."""
+        while True:
+            while not self._scheduler.is_final_task_ready:
+                await self._advance_tasks()
+                self._timeline.record_stage("tasks")
+            holders = {
+                k: name for k in keys if (name := self._scheduler.get_holder(k)) and not is_excluded(k)
+            }
+            for key, holder in holders.items():
+                self._collector.request_result(key, holder)
+            failures = {
+                holder: reason
+                for key, holder in holders.items()
+                if (reason := await self._collector.wait_for_result(key))
+            }
+            if not failures:
+                return
+            for holder, reason in failures.items():
+                self._remove_worker(holder, reason)
 
     def _remove_worker(self, name: str, reason: str, code: str | None = None) -> None:
         if self._connections.keys() == {name}:

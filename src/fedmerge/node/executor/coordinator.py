@@ -6,39 +6,56 @@ import itertools
 import logging
 import threading
 import uuid
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from aiohttp import web
 
 from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.formats.dtypes import NUMPY_DTYPES
+from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.formats.side_outputs import FileKind
+from fedmerge.formats.spec import ModelSpec
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.slow_links import LinkMonitor
 from fedmerge.membership.view import Membership
 from fedmerge.merge.api import MergeResult, create_merge_result
-from fedmerge.merge.graph import BASE_INDEX, Arrays, TaskGraph
+from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TaskGraph
 from fedmerge.merge.kernels.floats import reset_float_environment
 from fedmerge.merge.local_executor import ProgressCallback
+from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.node.executor import messages, outputs
 from fedmerge.node.executor.coordinated_run import CoordinatedRun
 from fedmerge.node.executor.job import ChunkReference, InputCatalog, JobDocument, MergeJob
-from fedmerge.node.executor.result_files import verify_results
+from fedmerge.node.executor.remote_arrays import has_remote_arrays
+from fedmerge.node.executor.result_files import ResultSpiller, verify_results
+from fedmerge.node.executor.resumable_hash import is_hash_resumable
 from fedmerge.node.executor.stripes import STRIPE_INDEX
 from fedmerge.node.executor.timeline import Timeline
 from fedmerge.node.executor.worker import Worker
+from fedmerge.node.executor.worker_run import ResultUnavailableError
 from fedmerge.storage.records import StoredFile, StoredObject
 from fedmerge.storage.service import StorageService
-from fedmerge.storage.shared_tensors import read_model_offsets, store_changed_tensors
+from fedmerge.storage.shared_tensors import is_worth_sharing, read_model_offsets, store_changed_tensors
 
 logger = logging.getLogger(__name__)
 
+MAX_COLLECTED_BYTES = MAX_CHUNK_BYTES
+"""The coordinator stores a model of at most this size itself, which takes fewer round trips."""
+
 _RECORD_TIMEOUT_SECONDS = 2.0
+# The attempts outlast an election of etcd's leader. The coordinator then collects the files.
+_STORE_ATTEMPT_COUNT = 3
+_STORE_RETRY_SECONDS = 0.5
 
 
 class MergeOutput(NamedTuple):
-    """``files`` are the stored model and side outputs; None if they are not stored."""
+    """``files`` are the stored model and side outputs; None if they are not stored.
+
+    If the workers have stored them, or an input was rejected, ``result`` can have ``RemoteArray`` objects.
+    """
 
     result: MergeResult
     files: dict[FileKind, StoredFile] | None
@@ -130,16 +147,24 @@ class ClusterExecutor:
             objects_by_id |= {model.object_id: model for model in job.models.values()}
             objects = {index: objects_by_id[item.object_id] for index, item in catalog.objects.items()}
             pending_indices = {index for index, item in objects.items() if item.object_id in pending_ids}
-            results = await run.execute_tasks(
-                catalog, graph, spiller, self._locate_chunks(catalog, objects), pending_indices
+            is_distributed = store_files and _is_stored_by_workers(catalog.plan)
+            needs_arrays = not is_distributed or _may_share_tensors(catalog.plan)
+            await run.start_tasks(
+                catalog, graph, spiller, self._locate_chunks(catalog, objects), pending_indices, needs_arrays
             )
-            for key, parts in graph.list_split_results(results).items():
-                results[key] = await spiller.join_results(parts)
-            await confirmation
+            results = await (
+                _collect_results(run, graph, spiller) if needs_arrays else run.describe_results()
+            )
+            timeline.record_stage("collection")
+            run.log_tasks()
             result, files = await asyncio.to_thread(create_merge_result, graph, results), None
-            timeline.record_stage("assembly")
+            await (confirmation if needs_arrays else run.wait_for(confirmation))
             if store_files and not any(report.rejection_code for report in result.input_reports.values()):
-                files = await self._store_files(run, graph, results, result, objects.get(BASE_INDEX))
+                base = objects.get(BASE_INDEX) if needs_arrays else None
+                files = await self._store_files(run, graph, spiller, result, base, is_distributed)
+                if files is None and has_remote_arrays(result):  # The caller retries only the storing.
+                    results = await _collect_results(run, graph, spiller)
+                    result = await asyncio.to_thread(create_merge_result, graph, results)
             await verify_results(*results.values())
             timeline.record_stage("storing")
             fields = {"stage_seconds": timeline.stage_seconds}
@@ -156,29 +181,43 @@ class ClusterExecutor:
         self,
         run: CoordinatedRun,
         graph: TaskGraph,
-        results: dict[str, Arrays],
+        spiller: ResultSpiller,
         result: MergeResult,
         base: StoredObject | None,
+        is_distributed: bool,
     ) -> dict[FileKind, StoredFile] | None:
-        task_keys: dict[FileKind, Mapping[str, str]] = {"model": graph.output_keys}
-        for side_kind, keys in graph.side_output_keys.items():
-            task_keys[side_kind] = {name: key for key in keys for name in results[key]}
-        delegates = {
-            kind: outputs.create_delegate(
-                arrays, run.locate_results(task_keys[kind], results), run.store_chunk
+        """Return None after an error of the storage. With a ``base``, ``result`` must have its arrays."""
+        files: dict[FileKind, StoredFile] = {}
+
+        def select_remaining(source: MergeResult) -> dict[FileKind, Arrays]:
+            return {kind: arrays for kind, arrays in source.files.items() if kind not in files}
+
+        async def store_from_workers(results: dict[str, Arrays]) -> bool:
+            described = await asyncio.to_thread(create_merge_result, graph, results)
+            writer = outputs.DistributedWriter(
+                run.run_id,
+                self._node_name,
+                run.worker_names,
+                self._storage,
+                self._worker.output_chunks,
+                spiller,
+                self._membership.is_overloaded,
             )
-            for kind, arrays in result.files.items()
-        }
-        try:
-            model = base and await store_changed_tensors(
-                self._storage, result.tensors, result.omitted_names, base
-            )
-            files: dict[FileKind, StoredFile] = {"model": model} if model else {}
-            remaining = {kind: arrays for kind, arrays in result.files.items() if kind not in files}
-            return files | await outputs.store_files(self._storage, remaining, delegates)
-        except FedmergeError as error:  # The result is still good, and the caller retries only the storing.
-            logger.warning("The merged files are not stored yet: %s", error)
-            return None
+            with _log_storage_error():
+                files.update(await writer.store_files(select_remaining(described)))
+            return not select_remaining(result)
+
+        with _log_storage_error():
+            tensors, omitted_names = result.tensors, result.omitted_names
+            if base and (model := await store_changed_tensors(self._storage, tensors, omitted_names, base)):
+                files["model"] = model
+            if not is_distributed:
+                files |= await outputs.store_files(self._storage, select_remaining(result))
+        for _ in range(_STORE_ATTEMPT_COUNT if is_distributed else 0):
+            if await run.use_results(store_from_workers):
+                break
+            await run.wait_for(asyncio.sleep(_STORE_RETRY_SECONDS))
+        return None if select_remaining(result) else files
 
     async def _read_records(self, object_ids: Iterable[str]) -> dict[str, StoredObject]:
         """Return none if they cannot be read at once. They only guide the scheduler."""
@@ -204,6 +243,39 @@ class ClusterExecutor:
                     raise UnavailableError("chunk_unavailable", message)
                 holders[ChunkReference(input_index, index)] = list(names)
         return holders
+
+
+def _list_tensor_sizes(spec: ModelSpec) -> dict[str, int]:
+    return {item.name: item.element_count * NUMPY_DTYPES[item.dtype].itemsize for item in spec.tensors}
+
+
+def _is_stored_by_workers(plan: MergePlan) -> bool:
+    return sum(_list_tensor_sizes(plan.spec).values()) > MAX_COLLECTED_BYTES and is_hash_resumable()
+
+
+def _may_share_tensors(plan: MergePlan) -> bool:
+    """The coordinator compares the omitted tensors with those of the base."""
+    sizes = _list_tensor_sizes(plan.spec)
+    return plan.has_base and is_worth_sharing(sizes, [n for n in sizes if is_omitted_by_all(plan, [n])])
+
+
+async def _collect_results(
+    run: CoordinatedRun, graph: TaskGraph, spiller: ResultSpiller
+) -> dict[str, Arrays]:
+    results = await run.collect_results()
+    for key, parts in graph.list_split_results(results).items():
+        results[key] = await spiller.join_results(parts)
+    return results
+
+
+@contextmanager
+def _log_storage_error() -> Iterator[None]:
+    try:
+        yield
+    except ResultUnavailableError:
+        raise
+    except FedmergeError as error:
+        logger.warning("The merged files are not stored yet: %s", error)
 
 
 def _initialize_compiler() -> None:

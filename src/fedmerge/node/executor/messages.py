@@ -5,10 +5,12 @@ from typing import Annotated, Literal
 
 from pydantic import Field
 
-from fedmerge.formats.schema import Schema
 from fedmerge.membership.records import NodeRecord
 from fedmerge.node.executor.job import ChunkReference
-from fedmerge.storage.records import ChunkHeader
+from fedmerge.storage.records import ChunkDescriptor, ChunkHeader
+
+ArrayTable = tuple[tuple[str, str, tuple[int, ...]], ...]
+"""The name, the dtype and the shape of each array."""
 
 
 @dataclass(frozen=True)
@@ -80,11 +82,15 @@ class ChunksArrived:
 
 @dataclass(frozen=True)
 class TaskCompleted:
-    """Its arrays are the result, if that is small. ``size`` is in bytes, and None for an empty result."""
+    """Its arrays are the result, if that is small. ``size`` is in bytes, and None for an empty result.
+
+    ``table`` describes a large result. A worker of an earlier release sends none.
+    """
 
     key: str
     size: int | None
     seconds: float
+    table: ArrayTable = ()
     type: Literal["completed"] = "completed"
 
 
@@ -127,18 +133,65 @@ class ResultRange:
     stop: int
 
 
-class StoreChunk(Schema):
-    """A request of its own, to store the concatenated ``ranges`` as a chunk of an output file."""
+@dataclass(frozen=True)
+class ReadRanges:
+    """The reply has the concatenated ``ranges``."""
 
+    ranges: tuple[ResultRange, ...]
+    type: Literal["read"] = "read"
+
+
+@dataclass(frozen=True)
+class AssembleChunk:
+    """Keep the concatenated ``ranges`` as the result ``key``. An integer takes bytes from its own array."""
+
+    key: str
+    ranges: tuple[ResultRange | int, ...]
+    type: Literal["assemble"] = "assemble"
+
+
+@dataclass(frozen=True)
+class ChunkAssembled:
+    chunk: ChunkDescriptor
+    type: Literal["assembled"] = "assembled"
+
+
+@dataclass(frozen=True)
+class HashChunk:
+    """Continue a file's digest with the assembled chunk ``key``. See ``hash_segment`` for the rest."""
+
+    key: str
+    state: str | None
+    offset: int
+    is_last: bool
+    type: Literal["hash"] = "hash"
+
+
+@dataclass(frozen=True)
+class ChunkHashed:
+    state: str
+    type: Literal["hashed"] = "hashed"
+
+
+@dataclass(frozen=True)
+class StoreChunk:
+    """Write the replicas of the assembled chunk ``key``."""
+
+    key: str
     header: ChunkHeader
     position: float
-    ranges: tuple[ResultRange, ...]
+    type: Literal["store"] = "store"
 
 
-class ChunkStored(Schema):
+@dataclass(frozen=True)
+class ChunkStored:
     holders: list[NodeRecord]
+    type: Literal["stored"] = "stored"
 
 
+OutputCommand = ReadRanges | AssembleChunk | HashChunk | StoreChunk
+"""Each is a request of its own, outside the channel."""
+OutputReply = ChunkAssembled | ChunkHashed | ChunkStored
 Command = StartJob | RunTask | TaskResult | PrefetchBase | ReleaseResult | Keepalive
 Report = WorkerReady | ChunksArrived | TaskCompleted | TaskFailed | JobRefused | ChannelClosed | Keepalive
-Message = Annotated[Command | Report, Field(discriminator="type")]
+Message = Annotated[Command | Report | OutputCommand | OutputReply, Field(discriminator="type")]

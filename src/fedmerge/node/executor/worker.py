@@ -6,19 +6,17 @@ import gc
 import threading
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
 
-import numpy as np
 from aiohttp import ClientError, StreamReader, web
 
-from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
-from fedmerge.formats.tensor_file import get_array_bytes
+from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
 from fedmerge.merge.graph import Arrays, TaskGraph
 from fedmerge.node.capacity import compute_task_budget
 from fedmerge.node.executor import channel, messages
 from fedmerge.node.executor.job import InputCatalog
+from fedmerge.node.executor.output_chunks import OutputChunks
 from fedmerge.node.executor.process_pool import ForkServer
 from fedmerge.node.executor.result_files import ResultSpiller, verify_results
 from fedmerge.node.executor.worker_run import ResultUnavailableError, WorkerResources, WorkerRun
@@ -28,14 +26,6 @@ from fedmerge.storage.service import StorageService
 _COORDINATOR_TIMEOUT_SECONDS = 20.0
 _DETACHED_POLL_SECONDS = 0.1
 _RELEASE_DELAY_SECONDS = 10.0  # Until the publication and the first downloads are over.
-
-
-class _Part(NamedTuple):
-    """A range of the bytes of one array of a result. It is returned as a uint8 array with that name."""
-
-    name: str
-    start: int
-    stop: int
 
 
 class Worker:
@@ -54,6 +44,7 @@ class Worker:
         self._resources = WorkerResources(
             storage, thread_count, spill_directory, task_memory, self.fork_server, self.fetch_result
         )
+        self.output_chunks = OutputChunks(membership, peers, storage, self._get_run)
         self._runs: dict[str, WorkerRun] = {}
         self._latest_attempts: dict[str, tuple[int, int]] = {}  # For each run.
         self._expirations: dict[str, asyncio.Task[None]] = {}  # For the runs without a channel.
@@ -63,7 +54,7 @@ class Worker:
     def add_routes(self, internal_app: web.Application) -> None:
         internal_app.router.add_post(channel.CHANNEL_PATH, self._handle_channel)
         internal_app.router.add_get(channel.RESULT_PATH, self._handle_result)
-        internal_app.router.add_post(channel.STORE_PATH, self._handle_store)
+        self.output_chunks.add_routes(internal_app)
 
     def close_channels(self) -> None:
         for stream in self._command_streams:
@@ -73,15 +64,13 @@ class Worker:
 
     async def wait_for_graph(self, run_id: str) -> tuple[InputCatalog, TaskGraph, ResultSpiller]:
         """The coordinator uses the graph and the spiller of its own worker."""
-        if run_id not in self._runs:
-            raise UnavailableError("run_closed", f"Run {run_id} has ended.")
-        run = self._runs[run_id]
+        run = self._get_run(run_id)
         return *await run.wait_for_graph(), run.spiller
 
-    async def fetch_result(self, run_id: str, holder: str, key: str, part: _Part | None = None) -> Arrays:
+    async def fetch_result(self, run_id: str, holder: str, key: str) -> Arrays:
         try:
             if holder == self._membership.local_node.name:
-                return await self._read_local_result(run_id, key, part)
+                return await self._read_local_result(run_id, key)
             node = self._membership.get_node(holder)
             if node is None:
                 raise ResultUnavailableError(holder, key, "it is not in this node's view")
@@ -92,7 +81,7 @@ class Worker:
                 node,
                 "GET",
                 path,
-                params={"key": key, **(part._asdict() if part else {})},
+                params={"key": key},
                 read_timeout_seconds=channel.READ_TIMEOUT_SECONDS,
                 is_transfer=True,
             ) as response:
@@ -100,42 +89,27 @@ class Worker:
         except (FedmergeError, EOFError) as error:
             raise ResultUnavailableError(holder, key, error) from error
 
-    async def _read_local_result(self, run_id: str, key: str, part: _Part | None) -> Arrays:
+    def _get_run(self, run_id: str) -> WorkerRun:
+        if run_id not in self._runs:
+            raise UnavailableError("run_closed", f"Run {run_id} has ended.")
+        return self._runs[run_id]
+
+    async def _read_local_result(self, run_id: str, key: str) -> Arrays:
         """The verification also reads a result's files into the page cache, off the event loop."""
-        try:
-            result = self._runs[run_id].results[key]
-        except KeyError:
-            raise NotFoundError("result_not_found", f"Run {run_id} has no result {key}.") from None
-        if part is None:
-            await verify_results(result)
-            return result
-        # The chunk's digest verifies these bytes.
-        data = np.frombuffer(get_array_bytes(result[part.name])[part.start : part.stop], np.uint8)
-        return {part.name: await asyncio.to_thread(data.copy)}
+        await verify_results(result := self._get_run(run_id).get_result(key))
+        return result
 
     async def _handle_result(self, request: web.Request) -> web.StreamResponse:
-        query, key = request.query, request.query["key"]
-        part = _Part(query["name"], int(query["start"]), int(query["stop"])) if "name" in query else None
-        arrays = await self._read_local_result(request.match_info["run_id"], key, part)
+        if "name" in request.query:  # An earlier release requests a range, and then sends the chunk itself.
+            raise web.HTTPNotFound
+        key = request.query["key"]
+        arrays = await self._read_local_result(request.match_info["run_id"], key)
         response = web.StreamResponse()
         with suppress(ConnectionError):
             await response.prepare(request)
             for data in channel.encode_message(messages.TaskResult(key), arrays):
                 await response.write(data)
         return response
-
-    async def _handle_store(self, request: web.Request) -> web.Response:
-        command, run_id = (
-            messages.StoreChunk.decode_stored(await request.text()),
-            request.match_info["run_id"],
-        )
-        fetches = (
-            self.fetch_result(run_id, item.holder, item.key, _Part(item.name, item.start, item.stop))
-            for item in command.ranges
-        )
-        parts = [array.data for result in await asyncio.gather(*fetches) for array in result.values()]
-        holders = await self._resources.storage.store_chunk(command.header, parts, command.position)
-        return web.json_response(text=messages.ChunkStored(holders=holders).model_dump_json())
 
     async def _handle_channel(self, request: web.Request) -> web.StreamResponse:
         """The end of the request's body ends the run. After a lost connection, it awaits a successor."""

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.algorithms import build_task_graph
 from fedmerge.merge.graph import Arrays, Rows, Task, TaskGraph
@@ -71,6 +71,12 @@ def _build_graph(document: str) -> tuple[InputCatalog, TaskGraph]:
         gc.enable()
 
 
+def _describe_completion(key: str, result: Arrays, seconds: float) -> messages.TaskCompleted:
+    size = sum(array.nbytes for array in result.values()) if result else None
+    table = channel.describe_arrays(result) if (size or 0) > MAX_INLINE_BYTES else ()
+    return messages.TaskCompleted(key, size, seconds, table)
+
+
 class WorkerRun:
     """It reports to ``response``, the channel of its latest coordinator. Tasks continue without one."""
 
@@ -99,6 +105,11 @@ class WorkerRun:
     @property
     def has_deleted_input(self) -> bool:
         return any(map(self._resources.storage.is_deleted_locally, self._object_ids))
+
+    def get_result(self, key: str) -> Arrays:
+        if key not in self.results:
+            raise NotFoundError("result_not_found", f"Run {self._run_id} has no result {key}.")
+        return self.results[key]
 
     async def wait_for_graph(self) -> tuple[InputCatalog, TaskGraph]:
         return await asyncio.shield(self._preparation)
@@ -217,8 +228,7 @@ class WorkerRun:
                 report = messages.JobRefused(error.code, error.message)
         else:
             self.results[task.key] = result
-            size = sum(array.nbytes for array in result.values()) if result else None
-            report = self._completions[task.key] = messages.TaskCompleted(task.key, size, seconds)
+            report = self._completions[task.key] = _describe_completion(task.key, result, seconds)
         self._running_keys.discard(task.key)
         await self._write_reports(report)
 
