@@ -9,7 +9,7 @@ import numpy as np
 from aiohttp import web
 
 from fedmerge.concurrency import run_for_each
-from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
+from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.formats.byte_ranges import join_parts
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.tensor_file import get_array_bytes
@@ -156,7 +156,7 @@ class OutputChunks:
                 holders = await self._storage.store_chunk(header, [payload[PAYLOAD_NAME].data], position)
                 await verify_results(payload)
                 return messages.ChunkStored(holders), {}
-        raise NotFoundError("unknown_command", f"{command.type} is no command for an output chunk.")
+        raise UnavailableError("merge_failed", f"{command.type} is no command for an output chunk.")
 
 
 def _copy_ranges(ranges: Iterable[messages.ResultRange], results: dict[str, Arrays]) -> Arrays:
