@@ -87,6 +87,8 @@ from fedmerge.torch.update_base import NumberedVersion, find_base_digest, select
 _BATCH_ELEMENT_COUNT = 2**24
 _MAX_BATCH_SIZE = 512
 _MAX_INHERITED_BATCH_SIZE = 32
+_MAX_REUSED_BYTES = 31 * 2**20  # From 32 MiB on, glibc maps new pages for each allocation.
+_MIN_INFERENCE_BATCH_SIZE = 4
 
 
 def create_update(
@@ -319,6 +321,7 @@ class _UpdateBuilder:
             collector = FeatureCollector(root, tensors, layout, pair, base_arrays, log_prior, omitted_names)
         batch_size = _choose_batch_size(trace, sample.loader_batch_size, get_first_parameter(root).device)
         batch_size = self.size_limit.limit_size(batch_size)
+        inference_size = _choose_inference_batch_size(root, trace, batch_size)
 
         def prepare_batches(batches: Iterable[Batch]) -> Iterable[Batch]:
             return batches if mapping is None else mapping.map_batches(batches)
@@ -343,7 +346,7 @@ class _UpdateBuilder:
                 )
                 candidates = prepare_batches(LabeledBatches(root, items, unpack_batch, is_subset=True))
                 selected = self.screen.select_samples(root, select_class_samples(candidates, missing_counts))
-                stratified = share_statistics(root, merge_batches(selected, batch_size), largest_batch)
+                stratified = share_statistics(root, merge_batches(selected, inference_size), largest_batch)
             # Samples that are not read by index can be augmented copies of one image.
             distinct_counts = None if is_indexed_loader(loader) and can_rebuild_loader(loader) else counts
             importance_arrays |= collector.compute_arrays(
@@ -353,7 +356,7 @@ class _UpdateBuilder:
         arrays = omit_tensors(layout, arrays | importance_arrays, omitted_names)
         if collector is not None and spec is not None:
             arrays |= compute_reference_arrays(
-                spec, self.reference_inputs, arrays, collector, pair, batch_size
+                spec, self.reference_inputs, arrays, collector, pair, inference_size
             )
         return Update(arrays, sample_count, self._version_number, base_digest)
 
@@ -374,3 +377,13 @@ def _choose_batch_size(pair_trace: Trace, loader_batch_size: int, device: torch.
         memory_size = get_memory_limit() // 4 // torch.float32.itemsize // element_count
         inherited_size = max(1, min(inherited_size, memory_size))
     return min(max(element_limit // element_count, inherited_size), _MAX_BATCH_SIZE)
+
+
+def _choose_inference_batch_size(model: nn.Module, pair_trace: Trace, batch_size: int) -> int:
+    """Return at most ``batch_size``, so that a CPU's passes without gradients reuse their memory."""
+    if get_first_parameter(model).device.type != "cpu" or uses_batch_statistics(model):
+        return batch_size
+    shapes = (output.shape for operation in pair_trace.operations for output in operation.outputs)
+    sample_bytes = max(map(math.prod, shapes), default=0) * torch.float32.itemsize // 2
+    size = _MAX_REUSED_BYTES // max(sample_bytes, 1)
+    return size if _MIN_INFERENCE_BATCH_SIZE <= size < batch_size else batch_size

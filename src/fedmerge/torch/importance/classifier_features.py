@@ -13,6 +13,7 @@ from fedmerge.formats.update_schema import BIAS_SCALES_KEY, CLASS_COUNTS_KEY
 from fedmerge.importance import ClassStatistics, OverconfidenceCurve, compute_accuracy_gain
 from fedmerge.torch.data.batches import Batch
 from fedmerge.torch.model.head import measure_head
+from fedmerge.torch.model.shared_outputs import PairedPasses
 from fedmerge.torch.model.state import convert_to_numpy, load_substitutes
 
 
@@ -36,10 +37,13 @@ class FeatureCollector:
         changed = {name: tensor for name, tensor in tensors.items() if name not in omitted_names}
         self._base = None if base_arrays is None else load_substitutes(changed, base_arrays)
         self._extract_features = self._head.prepare_extraction(model, pair)
-        self._extract_base_features = None  # If only the classifier has changed, they are the member's.
+        self._paired_passes = None  # If only the classifier has changed, the base has the member's features.
         if self._base is not None and not changed.keys() <= set(spec.classifier_head.tensor_names):
             self._base_head = measure_head(model, spec, self._base, pair.inputs)
-            self._extract_base_features = self._base_head.prepare_extraction(model, pair, self._base)
+            extract_base = self._base_head.prepare_extraction(model, pair, self._base)
+            self._paired_passes = PairedPasses(
+                model, list(changed.values()), self._extract_features, extract_base, pair
+            )
         self._rows: list[tuple[Array, ...]] = []
         self._model_bytes = sum(tensor.nbytes for tensor in tensors.values())
         self._curve = OverconfidenceCurve(spec.class_count)
@@ -49,20 +53,24 @@ class FeatureCollector:
     def _base_layer(self) -> tuple[Tensor, Tensor]:
         return self._base_head.compute_linear_layer(self._base or {})
 
-    def _compute_base_features(self, batch: Batch, features: Tensor) -> Tensor:
-        return features if self._extract_base_features is None else self._extract_base_features(batch)
+    def _compute_both_features(self, batch: Batch) -> tuple[Tensor, Tensor]:
+        """Return the member's features and the base's."""
+        if self._paired_passes is not None:
+            return self._paired_passes.compute_features(batch)
+        features = self._extract_features(batch)
+        return features, features
 
     def _evaluate_base(self, batch: Batch, features: Tensor) -> tuple[Array, Tensor]:
         """Return the base's features and logits. ``features`` are those of the member's model."""
-        if self._extract_base_features is None:
+        if self._paired_passes is None:
             return convert_to_numpy(features), nn.functional.linear(features, *self._base_layer)
         base_features, logits = self._base_head.compute_features(self._model, batch, self._base)
         return convert_to_numpy(base_features), logits
 
     def compute_feature_pairs(self, batch: Batch) -> Array:
         """Return the base's features beside the member's, [N, 2 D]."""
-        features = self._extract_features(batch)
-        return convert_to_numpy(torch.hstack([self._compute_base_features(batch, features), features]))
+        features, base_features = self._compute_both_features(batch)
+        return convert_to_numpy(torch.hstack([base_features, features]))
 
     def add_uniform_batch(self, batch: Batch, features: Tensor) -> None:
         """Add samples of the uniform sample, with their ``features`` under the member's model."""
@@ -101,11 +109,10 @@ class FeatureCollector:
     ) -> dict[str, Array]:
         """Return the class statistics and the comparison with the base, under their update keys."""
         for batch in stratified_batches:
-            labels, features = batch.get_class_indices(), self._extract_features(batch)
+            labels, (features, base_features) = batch.get_class_indices(), self._compute_both_features(batch)
             if self._base is None:
                 self._statistics.add_samples(convert_to_numpy(features), labels)
                 continue
-            base_features = self._compute_base_features(batch, features)
             self._statistics.add_samples(convert_to_numpy(features), labels, convert_to_numpy(base_features))
             rows = self._curve.select_missing_samples(labels)
             base_logits = nn.functional.linear(base_features[rows.tolist()], *self._base_layer)

@@ -1,6 +1,8 @@
 """A member's features on the reference inputs, for a backbone that nodes cannot run once per input."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from contextvars import ContextVar
 
 import numpy as np
 import torch
@@ -20,6 +22,18 @@ from fedmerge.formats.update_schema import FEATURE_MAP_KEYS, WEIGHT_PREFIX
 from fedmerge.torch.data.batches import Batch, merge_batches
 from fedmerge.torch.importance.classifier_features import FeatureCollector
 
+_is_omitted = ContextVar("is_omitted", default=False)
+
+
+@contextmanager
+def omit_reference_features(is_omitted: bool) -> Iterator[None]:
+    """With ``is_omitted``, the block's updates lack the features. That suits one that will be replaced."""
+    token = _is_omitted.set(is_omitted)
+    try:
+        yield
+    finally:
+        _is_omitted.reset(token)
+
 
 def compute_reference_arrays(
     spec: ModelSpec,
@@ -34,7 +48,7 @@ def compute_reference_arrays(
     Features on synthetic inputs are omitted if they would more than double the update, as with adapters.
     """
     backbone = spec.backbone
-    if not (backbone and has_large_backbone(spec) and FEATURE_MAP_KEYS.slopes in arrays):
+    if _is_omitted.get() or not (backbone and has_large_backbone(spec) and FEATURE_MAP_KEYS.slopes in arrays):
         return {}
     shapes = [leaf.shape[1:] for leaf in tree_leaves(example.inputs) if isinstance(leaf, Tensor)]
     is_changed = any(WEIGHT_PREFIX + name in arrays for name in backbone.tensor_names)

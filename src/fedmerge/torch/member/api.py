@@ -18,6 +18,7 @@ from fedmerge.client import Client, Version
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import RowNames
 from fedmerge.formats.model_export import ModelExport
+from fedmerge.formats.reference import has_large_backbone
 from fedmerge.member.instructions import Instructions
 from fedmerge.member.state import MemberState
 from fedmerge.protocol.messages import Receipt
@@ -261,11 +262,14 @@ class Member:
                 prepared.instructions,
                 prepared.plan,
             )
+            monitor = None
+            if plan.base and (monitors_base or has_large_backbone(plan.spec)):
+                monitor = BaseMonitor(self.client, plan.base, ends_training=monitors_base)
             settings = RoundSettings(
                 prepared.importance,
                 adopt_sample_directories(self.client.get_state_path("samples"), self._ranks),
                 plan.is_continued,
-                BaseMonitor(self.client, plan.base) if plan.base and monitors_base else None,
+                monitor,
                 # The corrected program then starts a new round, and replaces this call's report.
                 None if plan.is_continued or self._ranks.rank else self._state.discard_unfinished_round,
                 plan.training_id,

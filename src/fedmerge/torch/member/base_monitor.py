@@ -14,9 +14,14 @@ POLL_INTERVAL_SECONDS = 15.0
 
 
 class BaseMonitor:
-    """Polls the status of ``base`` only while ``check_base`` is being called, so it needs no shutdown."""
+    """Polls the status of ``base`` only while ``check_base`` is being called, so it needs no shutdown.
 
-    def __init__(self, client: Client, base: Version) -> None:
+    ``has_newer_version`` is the result of the last poll. Without ``ends_training``, no call raises.
+    """
+
+    def __init__(self, client: Client, base: Version, ends_training: bool = True) -> None:
+        self._ends_training = ends_training
+        self.has_newer_version = False
         self._client, self._number, self._digest = client, base.number, base.model_digest
         self._next_poll_time = time.monotonic() + POLL_INTERVAL_SECONDS
         self._thread: threading.Thread | None = None
@@ -24,7 +29,7 @@ class BaseMonitor:
 
     def check_base(self) -> None:
         """Raise ``UploadRejectedError`` if an earlier poll found the base undone. It never blocks."""
-        if self._is_undone:
+        if self._is_undone and self._ends_training:
             raise UploadRejectedError(
                 "base_version_too_old",
                 f"Version {self._number}, the base of this training, was withdrawn or lost, so the update "
@@ -40,5 +45,6 @@ class BaseMonitor:
             versions = self._client.list_versions()
             number = resolve_base_number(versions, self._number, self._digest)
             self._is_undone = is_base_undone(versions, number)
+            self.has_newer_version = not self._is_undone and any(item.version > number for item in versions)
         except FedmergeError as error:  # Training needs no connection.
             logger.debug("The status of version %d is unknown: %s", self._number, error)

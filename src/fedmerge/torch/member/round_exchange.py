@@ -22,6 +22,7 @@ from fedmerge.member.lifecycle import RoundPlan, TrainingLifecycle
 from fedmerge.member.offline import OfflineVersions
 from fedmerge.member.retries import is_transient
 from fedmerge.protocol.messages import Receipt
+from fedmerge.torch.importance.reference_features import omit_reference_features
 from fedmerge.torch.member.context import MemberContext
 from fedmerge.torch.member.metrics import MetricsCallback, describe_update, describe_version
 from fedmerge.torch.member.trainer import NewerVersion, StartingPoint
@@ -60,6 +61,7 @@ class RoundExchange:
         self._started: _StartedRound
         self._created: tuple[Update, DriftState] | None = None
         self._saved_update: Update | None = None
+        self._lacks_features = False  # Of the update that save_update created last.
 
     def discard_created_update(self) -> None:
         self._created = self._saved_update = None
@@ -131,9 +133,16 @@ class RoundExchange:
             self._on_metrics(describe_version(self._client, version))
 
     def save_update(self, create_update: UpdateFactory) -> None:
-        """Save the update for the base that the training started from."""
+        """Save the update for the base that the training started from.
+
+        If a newer version is known, ``refresh_update`` will replace it, so it gets no reference features.
+        """
         if self._created is None:  # After a failure to save it, the update exists already.
-            self._created = self._create_update(create_update, None, self._started.reference_inputs)
+            self._lacks_features = self._training.has_newer_version() and has_large_backbone(
+                self._started.plan.spec
+            )
+            with omit_reference_features(self._lacks_features):
+                self._created = self._create_update(create_update, None, self._started.reference_inputs)
         plan = replace(self._started.plan, training_id=self._training.get_trained_id())
         self.lifecycle.save_update(plan, *self._created, self._training.get_trained_counts())
         self._saved_update, self._created = self._created[0], None
@@ -141,16 +150,26 @@ class RoundExchange:
     def refresh_update(self, create_update: UpdateFactory) -> None:
         """Replace the saved update, if a version or reference inputs were published during the training."""
         plan, _, saved_inputs = self._started
-        newer, inputs = self._context.retry_in_loop(
-            lambda: (self.lifecycle.fetch_newer_base(plan), self._fetch_reference_inputs(plan.spec)),
-            "the latest version",
-        )
-        if newer is not None or inputs not in (None, saved_inputs):
-            self._saved_update = None  # It is as large as the model.
+        try:
+            newer, inputs = self._context.retry_in_loop(
+                lambda: (self.lifecycle.fetch_newer_base(plan), self._fetch_reference_inputs(plan.spec)),
+                "the latest version",
+            )
+        except FedmergeError:
+            if self._lacks_features:  # A later call sends the saved update with its own base.
+                self._replace_update(create_update, None, saved_inputs)
+            raise
+        if newer is not None or inputs not in (None, saved_inputs) or self._lacks_features:
             version = NewerVersion(newer.version, newer.model, newer.age) if newer else None
-            update, drift = self._create_update(create_update, version, inputs or saved_inputs)
-            self._state.replace_update(update, drift)
-            self._saved_update = update
+            self._replace_update(create_update, version, inputs or saved_inputs)
+
+    def _replace_update(
+        self, create_update: UpdateFactory, newer: NewerVersion | None, reference_inputs: Path | None
+    ) -> None:
+        self._saved_update = None  # It is as large as the model.
+        update, drift = self._create_update(create_update, newer, reference_inputs)
+        self._state.replace_update(update, drift)
+        self._saved_update = update
 
     def _create_update(
         self, create_update: UpdateFactory, newer: NewerVersion | None, reference_inputs: Path | None

@@ -347,6 +347,11 @@ class LocalTraining:
 
         return create_update
 
+    def has_newer_version(self) -> bool:
+        """Whether a poll during the training found a version after the base. It sends no request."""
+        monitor = None if self._round is None else self._round.settings.base_monitor
+        return monitor is not None and monitor.has_newer_version
+
     def has_trained_weights(self) -> bool:
         return self._round is not None and self._round.progress.has_trained_weights()
 
