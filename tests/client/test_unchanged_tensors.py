@@ -52,6 +52,21 @@ def test_only_trained_tensors_are_transferred_after_a_missed_round_and_a_new_cla
     assert 0 < measure_download(client, publish_version(federation), output_path) < 0.02
 
 
+def test_each_request_of_a_partial_download_prefers_the_holders_of_its_chunk(federation, monkeypatch):
+    client, url_lists = federation.clients["member-00"], []
+    client.download_model(0)
+    version, open_response = publish_version(federation), client.transport.open_response
+
+    def record_urls(route_name, *arguments, **options):
+        if route_name == "download_model":
+            url_lists.append(options["preferred_urls"])
+        return open_response(route_name, *arguments, **options)
+
+    monkeypatch.setattr(client.transport, "open_response", record_urls)
+    client.download_model(version)
+    assert url_lists and all(url_lists)
+
+
 def test_earlier_model_with_other_values_is_not_trusted(federation):
     client = federation.clients["member-00"]
     client.download_model(0)

@@ -292,9 +292,10 @@ def _download_header(transport: Transport, file: _PublishedFile, descriptor: int
 
     os.ftruncate(descriptor, file.size)
     download_parts = partial(_download_ranges, transport, file, descriptor, may_split=True)
-    download_parts([_Part(0, 8)], None, lambda _: None)
+    urls = file.ranges[0].urls  # Another node would fetch the whole chunk to serve these bytes.
+    download_parts([_Part(0, 8, urls)], None, lambda _: None)
     size = min(8 + int.from_bytes(os.pread(descriptor, 8, 0), "little"), 8 + MAX_HEADER_BYTES, file.size)
-    download_parts([_Part(0, size)], None, lambda _: None)
+    download_parts([_Part(0, size, urls)], None, lambda _: None)
     return os.pread(descriptor, size, 0)
 
 
