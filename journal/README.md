@@ -63,6 +63,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Continuing a round from an ordinary checkpoint](design/member-checkpoints.md)
 - [Observing the inputs of the training loop](design/member-inputs.md)
 - [Label counts and update samples from a stream](design/member-streams.md)
+- [The forward passes of `finish_round`](design/member-passes.md)
 - [Running a member's model without changing or misreading it](design/model-isolation.md)
 - [A finished training always becomes an update](design/training-is-never-lost.md)
 - [Personalisation](design/personalization.md)
