@@ -133,6 +133,33 @@ async def test_executors_agree_on_graphs_with_empty_and_conditional_results(
         assert {kind: file.digest for kind, file in files.items()} == list_digests(expected), seed
 
 
+async def test_prefetching_task_receives_results_before_it_reads_them(executors, monkeypatch):
+    has_fetched, fetch_result = threading.Event(), worker_run.WorkerRun._fetch_result
+
+    async def record_fetch(run, key, holder):
+        result = await fetch_result(run, key, holder)
+        has_fetched.set()
+        return result
+
+    def wait_and_summarize(context):
+        assert has_fetched.wait(DEFAULT_TIMEOUT_SECONDS)
+        return compute_summary(keys, context)
+
+    keys = tuple(f"task/{index}" for index in range(12))  # More than one worker has slots for.
+    tasks = {
+        k: Task(k, partial(compute_result, k, (), None, MAX_INLINE_BYTES + 1), (), (), 0.3) for k in keys
+    }
+    tasks["summary"] = Task("summary", wait_and_summarize, dependencies=keys, prefetches_results=True)
+    tasks["output"] = Task(
+        "output", partial(compute_result, "output", ("summary",), None, 32), (), ("summary",)
+    )
+    graph = TaskGraph(tasks, "summary", {"output": "output"})
+    monkeypatch.setattr(worker_run, "build_task_graph", lambda plan: graph)
+    monkeypatch.setattr(worker_run.WorkerRun, "_fetch_result", record_fetch)
+    result, _ = await executors["node0"].run_merge(JOB)
+    assert result.model_digest == create_merge_result(graph, run_task_graph(graph, None, 1)).model_digest
+
+
 async def interrupt_merge(executor, stop_fraction):
     """Cancel a merge as a lost lease does, once ``stop_fraction`` of its tasks have finished."""
 

@@ -204,6 +204,7 @@ def _build_candidate_tasks(
             (*dependencies, *map(part_keys.__getitem__, part.dependencies)),
             KRONECKER_COST * size if part.name == POOLED_PART else DIAGONAL_COST * size / len(parts),
             memory_bytes=memory_bytes // 2 if part.name == POOLED_PART else part_bytes,
+            prefetches_results=part.name == POOLED_PART,  # The regressions of 60 ViT-B inputs have 425 MB.
             unlikely_reads=_list_unlikely_reads(part),
         )
         for part in parts

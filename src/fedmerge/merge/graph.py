@@ -132,6 +132,7 @@ class Task:
     executor may start long dependents with ``likely_result``, which has every array that those read.
     ``unlikely_reads`` are entries of ``reads`` that are neither prefetched nor decide where the task runs.
     ``shares_dependencies`` tells an executor that many other tasks read the same large results.
+    With ``prefetches_results``, it transfers the dependencies' results while the task does its first steps.
     """
 
     key: str
@@ -143,6 +144,7 @@ class Task:
     memory_bytes: int = 0
     has_sparse_reads: bool = False
     likely_result: Arrays | None = None
+    prefetches_results: bool = False
     unlikely_reads: frozenset[TensorReference] = frozenset()
     shares_dependencies: bool = False
 

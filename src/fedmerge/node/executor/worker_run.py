@@ -205,6 +205,8 @@ class WorkerRun:
     async def _execute_task(self, task: Task, holders: dict[str, str]) -> None:
         report: messages.Report
         memory_bytes = int(task.memory_bytes * self._open_chunks.catalog.rank_factor)
+        if task.prefetches_results:
+            self._start_fetches(holders)
         try:
             async with self._resources.task_memory.reserve_bytes(self._run_id, memory_bytes):
                 result, seconds = await asyncio.wrap_future(
@@ -283,6 +285,10 @@ class WorkerRun:
         self._check_open()
         if key in self.results:
             return self.results[key]
+        self._start_fetches(holders)
+        return await self._fetches[key]
+
+    def _start_fetches(self, holders: dict[str, str]) -> None:
         for other_key in holders.keys() - self._fetches.keys():
             if other_key not in self.results:
                 fetch = asyncio.create_task(self._fetch_result(other_key, holders[other_key]))
@@ -290,7 +296,6 @@ class WorkerRun:
                     lambda task: task.cancelled() or task.exception()
                 )  # It may be unread.
                 self._fetches[other_key] = fetch
-        return await self._fetches[key]
 
     async def _fetch_result(self, key: str, holder: str) -> Arrays:
         try:
