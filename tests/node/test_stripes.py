@@ -53,7 +53,7 @@ class StoredJob:
             record = await storage.confirm_replicas(plan)
             assert await cluster.apply(build_commit(record))
             summary = DescriptorSummary.from_descriptor(update.describe())
-            digests = summary.join_block_digests()
+            digests = summary.block_digests
             inputs.append(JobInput(update.sample_count, summary.entries, "", record, False, digests))
             fields = {"digest": update.digest, "spec_digest": spec.digest, "base_digest": None}
             requested.append(RequestInput(member=f"member-{seed}", base_version=0, age=0, **fields))

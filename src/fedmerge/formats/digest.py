@@ -2,10 +2,13 @@
 
 import hashlib
 import os
-from collections.abc import Iterable, Sequence
+from array import array
+from bisect import bisect_left
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property, lru_cache
-from operator import itemgetter
-from typing import Literal, NamedTuple, Self
+from itertools import accumulate, chain, starmap
+from operator import attrgetter, itemgetter
+from typing import Any, Literal, NamedTuple, Self
 
 from pydantic import Field, model_validator
 from pydantic_core import from_json
@@ -15,6 +18,8 @@ from fedmerge.formats.schema import Digest, Schema, encode_canonical_json
 
 BLOCK_BYTES = 16 * 2**20
 MAX_SAMPLE_COUNT = 10**12
+DIGEST_BYTES = 32
+_MAX_SHARED_TABLE_COUNT = 64
 
 
 def get_block_offsets(byte_count: int) -> range:
@@ -80,32 +85,61 @@ class UpdateDescriptor(Schema):
         return hashlib.sha256(encode_canonical_json(hashed)).hexdigest()
 
 
+class _EntryTable(NamedTuple):
+    """``entries`` are sorted by key. The digests of entry i start at ``digest_offsets[i]``."""
+
+    entries: tuple[TensorEntry, ...]
+    digest_offsets: Sequence[int]
+
+
+@lru_cache(_MAX_SHARED_TABLE_COUNT)
+def _get_shared_table(fields: tuple[tuple[str, DtypeName, tuple[int, ...]], ...]) -> _EntryTable:
+    entries = tuple(starmap(_get_shared_entry, fields))
+    sizes = (DIGEST_BYTES * len(get_block_offsets(entry.byte_count)) for entry in entries)
+    return _EntryTable(entries, array("Q", accumulate(sizes, initial=0)))
+
+
 class DescriptorSummary(NamedTuple):
-    """What a merge needs of an ``UpdateDescriptor``. ``block_digests`` is keyed by tensor key."""
+    """What a merge needs of an ``UpdateDescriptor``. Equal updates usually share one ``table``.
+
+    ``block_digests`` concatenates the binary digests of all blocks, in the order of ``entries``.
+    """
 
     sample_count: int
-    entries: tuple[TensorEntry, ...]
-    block_digests: dict[str, Sequence[str]]
+    table: _EntryTable
+    block_digests: bytes
+
+    @property
+    def entries(self) -> tuple[TensorEntry, ...]:
+        return self.table.entries
 
     @classmethod
     def from_descriptor(cls, descriptor: UpdateDescriptor) -> Self:
-        digests: dict[str, Sequence[str]] = {item.key: item.block_digests for item in descriptor.tensors}
-        return cls(descriptor.sample_count, descriptor.entries, digests)
+        return cls._from_tensors(descriptor.sample_count, map(vars, descriptor.tensors))
 
     @classmethod
     def decode_stored(cls, content: bytes) -> Self:
         """Read a descriptor that was validated before it was stored. A second validation is far slower."""
-        document = from_json(content)
-        tensors = sorted(document["tensors"], key=itemgetter("key"))
-        return cls(
-            document["sample_count"],
-            tuple([_get_shared_entry(item["key"], item["dtype"], tuple(item["shape"])) for item in tensors]),
-            {item["key"]: item["block_digests"] for item in tensors},
-        )
+        document = from_json(content, cache_strings="keys")
+        return cls._from_tensors(document["sample_count"], document["tensors"])
 
-    def join_block_digests(self) -> bytes:
-        """Return the binary digests of all blocks, in the order of ``entries``."""
-        return bytes.fromhex("".join([digest for e in self.entries for digest in self.block_digests[e.key]]))
+    @classmethod
+    def _from_tensors(cls, sample_count: int, tensors: Iterable[Mapping[str, Any]]) -> Self:
+        tensors = sorted(tensors, key=itemgetter("key"))
+        table = _get_shared_table(
+            tuple([(item["key"], item["dtype"], tuple(item["shape"])) for item in tensors])
+        )
+        digests = chain.from_iterable(map(itemgetter("block_digests"), tensors))
+        return cls(sample_count, table, bytes.fromhex("".join(digests)))
+
+    def compute_subset_digest(self, keys: Iterable[str]) -> str:
+        """Return ``compute_chunk_digest`` of the blocks of those of ``keys`` that the update has."""
+        (entries, offsets), digest = self.table, hashlib.sha256()
+        for key in keys:
+            index = bisect_left(entries, key, key=attrgetter("key"))
+            if index < len(entries) and entries[index].key == key:
+                digest.update(self.block_digests[offsets[index] : offsets[index + 1]])
+        return digest.hexdigest()
 
 
 def compute_file_digest(path: str | os.PathLike[str]) -> str:

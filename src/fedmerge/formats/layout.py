@@ -53,27 +53,28 @@ def plan_chunks(spec: ModelSpec, entries: Sequence[TensorEntry]) -> tuple[ChunkL
     layer_indices |= dict.fromkeys(separate_keys, len(spec.layers))
     separate_indices = (len(spec.layers) - 1, len(spec.layers)) if separate_keys else ()
     item_sizes = {entry.key: NUMPY_DTYPES[entry.dtype].itemsize for entry in entries}
-    runs: list[list[Block]] = [[]]
+    runs: list[list[tuple[str, int, int]]] = [[]]  # The key, the block index and the size of each block.
     run_size = 0
-    for entry in sorted(entries, key=lambda entry: (layer_indices[entry.key], -entry.byte_count, entry.key)):
-        for block_index, start in enumerate(get_block_offsets(entry.byte_count)):
-            size = min(BLOCK_BYTES, entry.byte_count - start)
-            layer_index = layer_indices[entry.key]
-            starts_layer = size and run_size and layer_indices[runs[-1][-1].key] != layer_index
+    order = sorted([(layer_indices[entry.key], -entry.byte_count, entry.key) for entry in entries])
+    for layer_index, negative_byte_count, key in order:
+        for block_index, start in enumerate(get_block_offsets(-negative_byte_count)):
+            size = min(BLOCK_BYTES, -negative_byte_count - start)
+            starts_layer = size and run_size and layer_indices[runs[-1][-1][0]] != layer_index
             if run_size + size > MAX_CHUNK_BYTES or (
                 starts_layer and (run_size >= _MIN_CHUNK_BYTES or layer_index in separate_indices)
             ):
                 runs.append([])
                 run_size = 0
-            runs[-1].append(Block(entry.key, block_index, 0, size))
+            runs[-1].append((key, block_index, size))
             run_size += size
     chunks = []
     for run in runs:
         blocks, offset = [], 0
-        for block in sorted(run, key=lambda block: -item_sizes[block.key]):  # Aligns blocks without padding.
-            blocks.append(block._replace(offset=offset))
-            offset += block.size
-        chunks.append(ChunkLayout(tuple(blocks), layer_indices[run[0].key]))
+        # This order aligns the blocks without padding.
+        for key, block_index, size in sorted(run, key=lambda item: -item_sizes[item[0]]):
+            blocks.append(Block(key, block_index, offset, size))
+            offset += size
+        chunks.append(ChunkLayout(tuple(blocks), layer_indices[run[0][0]]))
     return tuple(chunks)
 
 

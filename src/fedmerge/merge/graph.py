@@ -6,6 +6,7 @@ A task returns the same bits wherever and however often it runs.
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -86,6 +87,12 @@ class MergePlan:
     base_version: int = 0
     base_class_counts: Mapping[int, int] = field(default_factory=dict, compare=False)
     stored_spec: ModelSpec | None = field(default=None, compare=False)
+
+    @cached_property
+    def old_base_indices(self) -> Mapping[int, int]:
+        """The index of the old base of each input that has one."""
+        base_indices = enumerate(summary.base_index for summary in self.inputs if self.has_base)
+        return {index: base for index, base in base_indices if base is not None and base != BASE_INDEX}
 
     def get_base_index(self, input_index: int) -> int | None:
         """Return the index of the model that an input was trained from, or None if the plan lacks it."""

@@ -52,6 +52,8 @@ class _Changes:
     keys: Mapping[int, frozenset[str]]
     quantized_keys: frozenset[str]
     _source_blocks: dict[ReadBlock, list[ReadBlock]] = field(default_factory=dict)
+    _source_keys: dict[object, tuple[list[ReadBlock], tuple[str, ...]]] = field(default_factory=dict)
+    """The reads of the base and an input's own keys, by its encoding and the keys of a block."""
 
     def iterate_source_blocks(self, reads: Iterable[TensorReference]) -> Iterator[ReadBlock]:
         """Yield the sources of ``reads``. Neighbouring inputs with the same keys and base share a block."""
@@ -64,11 +66,19 @@ class _Changes:
         def get_encoding(index: int) -> object:
             return index in self.keys and (self.keys[index], self.plan.get_base_index(index))
 
-        for _, group in groupby(block.input_indices, get_encoding):
+        for encoding, group in groupby(block.input_indices, get_encoding):
             indices = tuple(group)
-            sources = [s for key in block.keys for s in self.list_sources(TensorReference(indices[0], key))]
-            yield from (ReadBlock((index,), (key,)) for index, key in sources if index != indices[0])
-            yield ReadBlock(indices, tuple(key for index, key in sources if index == indices[0]))
+            if (encoding, block.keys) not in self._source_keys:
+                sources = [
+                    s for key in block.keys for s in self.list_sources(TensorReference(indices[0], key))
+                ]
+                self._source_keys[encoding, block.keys] = (
+                    [ReadBlock((index,), (key,)) for index, key in sources if index != indices[0]],
+                    tuple(key for index, key in sources if index == indices[0]),
+                )
+            base_blocks, keys = self._source_keys[encoding, block.keys]
+            yield from base_blocks
+            yield ReadBlock(indices, keys)
 
     def count_rows(self, base: TensorReference) -> int:
         name = base.key.removeprefix(WEIGHT_PREFIX)

@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from fedmerge.errors import InvalidInputError
-from fedmerge.formats.digest import DescriptorSummary, compute_chunk_digest
+from fedmerge.formats.digest import DescriptorSummary
 from fedmerge.formats.merge_request import MergeRequest, ModelReference
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.spec import ModelSpec
@@ -28,7 +28,7 @@ def compute_order_digest(spec: ModelSpec, summary: DescriptorSummary) -> str:
     """
     keys = [WEIGHT_PREFIX + tensor.name for tensor in spec.tensors if not any(tensor.axes)]
     keys.append(CLASS_STATISTIC_KEYS.counts)
-    return compute_chunk_digest(digest for key in keys for digest in summary.block_digests.get(key, ()))
+    return summary.compute_subset_digest(keys)
 
 
 def create_plan(

@@ -14,7 +14,7 @@ from fedmerge.merge.averaging.buffers import (
 )
 from fedmerge.merge.averaging.class_statistics import list_classifier_reads
 from fedmerge.merge.averaging.inputs import AlignedInputs
-from fedmerge.merge.averaging.rebasing import list_rebased_inputs, list_rebasing_reads
+from fedmerge.merge.averaging.rebasing import list_rebasing_reads
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, TensorReference
 from fedmerge.merge.importance import list_importance_reads
 from fedmerge.merge.reads import ReadBlocks, join_reads
@@ -94,7 +94,7 @@ def list_component_reads(plan: MergePlan, component: Component) -> Collection[Te
     if plan.has_base:
         reads += [TensorReference(BASE_INDEX, WEIGHT_PREFIX + name) for name in component.tensor_names]
     buffers = [name for name in component.tensor_names if not plan.spec.tensors_by_name[name].has_importance]
-    old_indices = sorted(set(list_rebased_inputs(plan).values()))
+    old_indices = sorted(set(plan.old_base_indices.values()))
     reads += [TensorReference(index, WEIGHT_PREFIX + name) for index in old_indices for name in buffers]
     return join_reads(ReadBlocks.from_product(range(len(plan.inputs)), keys), dict.fromkeys(reads))
 

@@ -10,7 +10,7 @@ from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.degenerate_rows import find_degenerate_rows
 from fedmerge.merge.averaging.inputs import AlignedInputs, get_matrix_shape, round_to_tensor
-from fedmerge.merge.averaging.rebasing import RebasedContext, list_rebased_inputs, list_rebasing_reads
+from fedmerge.merge.averaging.rebasing import RebasedContext, list_rebasing_reads
 from fedmerge.merge.graph import BASE_INDEX, TensorReference
 from fedmerge.merge.kernels.floats import dot_rows, sum_rows
 from fedmerge.merge.parallel import list_row_blocks
@@ -34,7 +34,7 @@ class _LateInputContext(RebasedContext):
 def rebase_late_inputs(inputs: AlignedInputs, component: Component) -> AlignedInputs:
     if not (reads := list_rebasing_reads(inputs.plan, component.tensor_names)):
         return inputs
-    old_indices = list_rebased_inputs(inputs.plan)
+    old_indices = inputs.plan.old_base_indices
     kept_names = set(filter(inputs.is_frozen, {key.removeprefix(WEIGHT_PREFIX) for _, key in reads}))
     if len(inputs.shares) == 1:  # Every tensor counts as frozen, also the trained ones.
         kept_names = set()

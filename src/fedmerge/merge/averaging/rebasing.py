@@ -25,20 +25,12 @@ from fedmerge.merge.permutation import Permutations, compute_axis_index, is_iden
 from fedmerge.merge.views import ContextView
 
 
-def list_rebased_inputs(plan: MergePlan) -> dict[int, int]:
-    """Return the index of the old base of each input that has one."""
-    if not plan.has_base:
-        return {}
-    base_indices = enumerate(map(plan.get_base_index, range(len(plan.inputs))))
-    return {index: base for index, base in base_indices if base is not None and base != BASE_INDEX}
-
-
 def is_trained(tensor: TensorSpec) -> bool:
     return tensor.has_importance or tensor.role in ("running_mean", "running_var")
 
 
 def list_rebasing_reads(plan: MergePlan, names: Iterable[str]) -> list[TensorReference]:
-    old_indices = sorted(set(list_rebased_inputs(plan).values()))
+    old_indices = sorted(set(plan.old_base_indices.values()))
     has_late_input = old_indices or (plan.has_base and any(summary.age for summary in plan.inputs))
     return [
         TensorReference(index, WEIGHT_PREFIX + name)

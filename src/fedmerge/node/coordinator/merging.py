@@ -4,26 +4,25 @@ import asyncio
 from collections.abc import Awaitable, Callable, Container
 from functools import partial
 
-from fedmerge.concurrency import run_paced_computation
 from fedmerge.errors import FedmergeError
 from fedmerge.formats.digest import DescriptorSummary
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
-from fedmerge.formats.spec import ModelSpec
 from fedmerge.merge.graph import REFERENCE_INDEX
 from fedmerge.merge.local_executor import ProgressCallback
 from fedmerge.merge.request import compute_order_digest
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.attempts import record_attempt
 from fedmerge.node.coordinator.election import Activities
+from fedmerge.node.coordinator.summaries import SummaryCache
 from fedmerge.node.executor import JobInput, MergeJob, MergeOutput
 from fedmerge.node.executor.timeline import Timeline
 from fedmerge.protocol.messages import ErrorDetail, MergeProgress
 from fedmerge.rounds.administration.reference_inputs import read_object_id
-from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import MergeActivity
 from fedmerge.storage.records import StoredObject
 
-_INPUT_BATCH_COUNT = 40  # Bounds the decoded descriptors in memory, and the wait of the node's other reads.
+_PENDING_BATCH_COUNT = 40  # Bounds the decoded descriptors in memory, and the wait of the node's other reads.
+_RECORD_BATCH_COUNT = 250  # Bounds one iteration of the event loop.
 
 
 def describe_error(error: Exception) -> ErrorDetail:
@@ -40,44 +39,40 @@ async def read_object(
     return await node.storage.get_object(str(reference.upload_id))
 
 
-def _create_input(
-    spec: ModelSpec, summary: DescriptorSummary, stored_object: StoredObject, is_pending: bool = False
-) -> JobInput:
-    order_digest = compute_order_digest(spec, summary)
-    digests = summary.join_block_digests()
-    return JobInput(summary.sample_count, summary.entries, order_digest, stored_object, is_pending, digests)
-
-
 async def load_job(
-    node: NodeContext, federation_name: str, request: MergeRequest, pending_ids: Container[str] = ()
+    node: NodeContext,
+    federation_name: str,
+    request: MergeRequest,
+    pending_ids: Container[str] = (),
+    summary_cache: SummaryCache | None = None,
 ) -> MergeJob:
     """``pending_ids`` are the uploads of ``request`` that are not accepted yet."""
 
     async def load_input(item: RequestInput) -> JobInput:
-        spec, upload_id = specs[item.spec_digest], str(item.upload_id)
-        if item.upload_id in pending_ids:
-            plan = await node.get_upload_plan(federation_name, upload_id)
+        if is_pending := item.upload_id in pending_ids:
+            plan = await node.get_upload_plan(federation_name, str(item.upload_id))
             summary = DescriptorSummary.from_descriptor(plan.descriptor)
-            return _create_input(spec, summary, node.storage.predict_object(plan), is_pending=True)
-        key = FederationKeys(federation_name).get_descriptor_key(upload_id)
-        entry, stored_object = await asyncio.gather(
-            node.repository.read_entry(key.path), read_object(node, federation_name, item)
-        )
-        if entry is None:  # The input was offloaded or deleted.
-            descriptor = await node.read_descriptor(federation_name, upload_id)
-            return await run_paced_computation(
-                lambda: _create_input(spec, DescriptorSummary.from_descriptor(descriptor), stored_object)
-            )
-        return await run_paced_computation(
-            lambda: _create_input(
-                spec, DescriptorSummary.decode_stored(key.decode_json(entry.value)), stored_object
-            )
+            stored_object = node.storage.predict_object(plan)
+        else:
+            summary = summaries[str(item.upload_id)]
+            stored_object = await read_object(node, federation_name, item)
+        order_digest = compute_order_digest(specs[item.spec_digest], summary)
+        return JobInput(
+            summary.sample_count,
+            summary.entries,
+            order_digest,
+            stored_object,
+            is_pending,
+            summary.block_digests,
         )
 
     specs = {digest: await node.get_spec(federation_name, digest) for digest in request.spec_digests}
+    accepted_ids = [str(item.upload_id) for item in request.inputs if item.upload_id not in pending_ids]
+    summaries = await (summary_cache or SummaryCache(node, federation_name)).load_summaries(accepted_ids)
     inputs: list[JobInput] = []
-    for start in range(0, len(request.inputs), _INPUT_BATCH_COUNT):
-        inputs += await asyncio.gather(*map(load_input, request.inputs[start : start + _INPUT_BATCH_COUNT]))
+    batch_count = _PENDING_BATCH_COUNT if pending_ids else _RECORD_BATCH_COUNT
+    for start in range(0, len(request.inputs), batch_count):
+        inputs += await asyncio.gather(*map(load_input, request.inputs[start : start + batch_count]))
     models = {model.version: await read_object(node, federation_name, model) for model in request.models}
     if request.reference_inputs:
         object_id = await read_object_id(node.repository, federation_name, request.reference_inputs.digest)
@@ -94,6 +89,7 @@ async def merge_on_cluster(
     store_files: bool = False,
     may_resume: bool = False,
     finish_early_merge: Callable[[ProgressCallback], Awaitable[MergeOutput]] | None = None,
+    summary_cache: SummaryCache | None = None,
 ) -> MergeOutput:
     """``finish_early_merge`` awaits a running merge of ``request``, which then replaces a new one."""
 
@@ -106,7 +102,7 @@ async def merge_on_cluster(
     timeline = Timeline()
     run_merge = finish_early_merge or partial(
         node.executor.run_merge,
-        await load_job(node, federation_name, request),
+        await load_job(node, federation_name, request, summary_cache=summary_cache),
         store_files=store_files,
         may_resume=may_resume,
         timeline=timeline,

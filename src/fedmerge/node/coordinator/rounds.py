@@ -26,6 +26,7 @@ from fedmerge.node.coordinator.stalls import (
     describe_delay,
     resign_on_stall,
 )
+from fedmerge.node.coordinator.summaries import SummaryCache
 from fedmerge.node.executor import outputs
 from fedmerge.node.executor.remote_arrays import has_remote_arrays
 from fedmerge.node.executor.result_files import CorruptResultError
@@ -56,6 +57,7 @@ class RoundDriver:
         self._resign_lease = resign_lease
         self._publications = TaskSet()
         self._early_merger = EarlyMerger(node)
+        self._summary_cache = SummaryCache(node, federation_name)
 
         self._counted_state: object = None
         self._reviewed_state: object = None
@@ -77,6 +79,7 @@ class RoundDriver:
             async with self._publications:
                 await self._node.activity.repeat_poll(advance_round, POLL_INTERVAL_SECONDS)
         finally:
+            await self._summary_cache.stop_prefetch()
             await self._early_merger.cancel_merge()
 
     async def _advance_round(self) -> None:
@@ -129,6 +132,7 @@ class RoundDriver:
         if lifecycle.is_ready_to_seal(current, participations, now):
             await self._create_request(progression.seal_round)
             return False
+        self._summary_cache.prefetch_summaries([e.accepted.upload_id for e in participations if e.accepted])
         if lifecycle.is_past_deadline(current, now):
             await self._repository.run_transaction(
                 partial(progression.report_delay, federation=federation, missing_members=missing_members)
@@ -201,6 +205,7 @@ class RoundDriver:
                             store_files=True,
                             may_resume=not failure_count,  # A kept result may have caused the failure.
                             finish_early_merge=self._early_merger.find_merge(request),
+                            summary_cache=self._summary_cache,
                         )
                     return await self._store_and_publish(request, result, files, seal_id, is_retry)
                 except Exception as error:

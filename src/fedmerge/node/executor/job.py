@@ -97,17 +97,21 @@ class JobDocument(Schema):
         Live nodes hold the inputs at ``held_positions``. The archive returns only whole chunks.
         """
         table_indices: dict[tuple[str, tuple[TensorEntry, ...]], int] = {}
+        # Equal inputs usually share their entries, so each distinct object is hashed once.
+        keys = [(a.spec_digest, id(b.entries)) for a, b in zip(job.request.inputs, job.inputs, strict=True)]
+        indices_by_key = {
+            key: table_indices.setdefault((key[0], item.entries), len(table_indices))
+            for key, item in dict(zip(keys, job.inputs, strict=True)).items()
+        }
         inputs = tuple(
             InputDocument(
                 sample_count=item.sample_count,
                 order_digest=item.order_digest,
-                table_index=table_indices.setdefault(
-                    (requested.spec_digest, item.entries), len(table_indices)
-                ),
+                table_index=indices_by_key[key],
                 stored_object=item.stored_object,
                 is_pending=item.is_pending,
             )
-            for requested, item in zip(job.request.inputs, job.inputs, strict=True)
+            for key, item in zip(keys, job.inputs, strict=True)
         )
         tables = [EntryTable(spec_digest=digest, entries=entries) for digest, entries in table_indices]
         if job.request.algorithm_version >= _MIN_SHARING_ALGORITHM_VERSION:

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
+from fedmerge.formats.digest import DIGEST_BYTES
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.entries import TensorEntry
 from fedmerge.formats.layout import MAX_CHUNK_BYTES, get_layer_indices
@@ -32,7 +33,6 @@ _MAX_STRIPE_BYTES = 8 * 2**20  # Unless one segment is larger.
 _MAX_STRIPE_INPUT_COUNT = 128  # After a digest mismatch, a worker fetches their whole chunks.
 _MIN_GROUP_ELEMENT_COUNT = 2048  # A smaller group also takes the next layer, to save a read of every file.
 _SEGMENT_ALIGNMENT = 8
-_DIGEST_BYTES = hashlib.sha256().digest_size
 
 
 class Stripe(NamedTuple):
@@ -109,7 +109,7 @@ class StripeLayout:
         orders = {table_id: self._sort_entries(entries) for table_id, entries in tables.items()}
         for input_index, entries in self._inputs.items():
             order, group_slices = orders[id(entries)]
-            digests = np.frombuffer(block_digests[input_index], f"V{_DIGEST_BYTES}")[order].tobytes()
+            digests = np.frombuffer(block_digests[input_index], f"V{DIGEST_BYTES}")[order].tobytes()
             for group_index, part in group_slices.items():
                 hashes[self.locate_segment(input_index, group_index)[0]].update(digests[part])
         return [item.hexdigest() for item in hashes]
@@ -134,7 +134,7 @@ class StripeLayout:
     def _sort_entries(self, entries: Sequence[TensorEntry]) -> tuple[Array, dict[int, slice]]:
         """Return the order by group and key, and each group's bytes among the digests in that order."""
         items = sorted((self.group_indices[entry.key], entry.key, i) for i, entry in enumerate(entries))
-        stops = {item[0]: count * _DIGEST_BYTES for count, item in enumerate(items, 1)}
+        stops = {item[0]: count * DIGEST_BYTES for count, item in enumerate(items, 1)}
         slices = map(slice, [0, *stops.values()], stops.values())
         return np.array([item[2] for item in items], np.intp), dict(zip(stops, slices, strict=True))
 

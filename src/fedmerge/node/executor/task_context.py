@@ -64,9 +64,9 @@ class VerifyingContext:
             read_extent = partial(self._read_extent, input_index, is_small)
             if not is_small:
                 return _make_read_only(read_rows(location, rows, read_extent))
-            tensor = read_rows(location, None, read_extent)
+            tensor = _make_read_only(read_rows(location, None, read_extent))
             self._cache_tensor(input_index, key, tensor, tensor.nbytes)
-        return _make_read_only(select_rows(tensor, rows))
+        return _select_read_only_rows(tensor, rows)
 
     def _read_striped_tensor(self, input_index: int, key: str, rows: Rows) -> Array:
         entry = self._catalog.locations[input_index][key].entry
@@ -78,7 +78,7 @@ class VerifyingContext:
         if not tensor.flags.aligned:  # Its segment spans two chunks.
             tensor = _make_read_only(tensor.copy())
         self._cache_tensor(input_index, key, tensor, 0 if tensor.base is not None else tensor.nbytes)
-        return _make_read_only(select_rows(tensor, rows))
+        return _select_read_only_rows(tensor, rows)
 
     def _copy_stripe(self, stripe_index: int) -> memoryview | None:
         """Return a verified copy, of which reads are views, or None once the task has too many bytes."""
@@ -94,7 +94,7 @@ class VerifyingContext:
         """A task passes over the inputs of one layer many times, and then moves to the next layer."""
         if self._cached_byte_count > _MAX_CACHED_BYTES:
             self._small_tensors, self._cached_byte_count = {}, 0
-        self._small_tensors[input_index, key] = _make_read_only(tensor)
+        self._small_tensors[input_index, key] = tensor
         self._cached_byte_count += byte_count + _CACHED_TENSOR_OVERHEAD_BYTES
 
     def _read_extent(self, input_index: int, is_small: bool, extent: Extent) -> memoryview:
@@ -121,6 +121,11 @@ def _read_verified(payload: memoryview, checksums: SegmentChecksums, part: slice
     if copy is None:
         raise UnavailableError("chunk_unavailable", "An input chunk changed after its verification.")
     return copy
+
+
+def _select_read_only_rows(tensor: Array, rows: Rows) -> Array:
+    """``tensor`` is read-only, and so is a view of it."""
+    return _make_read_only(tensor[rows]) if isinstance(rows, np.ndarray) else select_rows(tensor, rows)
 
 
 def _make_read_only(array: Array) -> Array:
