@@ -76,6 +76,7 @@ def main():
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--replays", type=int, default=1)
+    parser.add_argument("--processes", type=int, default=4)
     options = parser.parse_args()
     raise_open_file_limit()
     directory, is_new = options.directory, not options.directory.exists()
@@ -85,7 +86,7 @@ def main():
             workload = Workload(create_spec(options), "kronecker", "shared", None, 0, True)
             profiles = create_profiles(options.members, "burst", 1, 1, 0)
             create_federation(operator, workload, profiles, directory)
-            with multiprocessing.get_context("forkserver").Pool(4) as pool:
+            with multiprocessing.get_context("forkserver").Pool(options.processes) as pool:
                 pool.map(partial(upload_update, workload, directory), profiles)
             measure_call("Publication", cluster, partial(wait_for_digest, operator))
         time.sleep(10)  # The nodes load their kernels.
