@@ -3,7 +3,6 @@
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import partial
 
 import ml_dtypes
 import numpy as np
@@ -12,7 +11,7 @@ from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
 from fedmerge.formats.spec import TensorSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.parameters import AveragingParameters
-from fedmerge.merge.catalog import find_first_held_row, find_held_rows, read_row_weights
+from fedmerge.merge.catalog import find_first_held_row, find_held_rows, is_class_tensor, read_row_weights
 from fedmerge.merge.graph import Arrays, MergePlan, Rows, TaskContext
 from fedmerge.merge.kernels.averaging import BATCH_SIZE, PermutedMatrix, copy_matrix, create_permuted_matrix
 from fedmerge.merge.kernels.floats import sum_rows
@@ -83,7 +82,8 @@ class AlignedInputs:
     has_stable_features: bool = False
     has_trained_backbone: bool = False
     has_single_classes: bool = False
-    _compared_rows: dict[tuple[int, str, int, int], Array] = field(default_factory=dict, init=False)
+    _first_held_rows: dict[tuple[int, str], int] = field(default_factory=dict, init=False)
+    _prefixes: dict[tuple[int, str, int], Array] = field(default_factory=dict, init=False)
 
     def __post_init__(self) -> None:
         """Drop identities, so that no read of a block has to recognise them again."""
@@ -168,25 +168,38 @@ class AlignedInputs:
         is_held = find_held_rows(self.context, self.plan, index, name, rows)
         return rows if is_held is None else rows[is_held]
 
-    def _read_compared_rows(self, index: int, name: str, rows: slice) -> Array:
-        """Return the first elements of aligned ``rows``. Each input is compared with several others."""
-        if (key := (index, name, rows.start, rows.stop)) not in self._compared_rows:
-            self._compared_rows[key] = (
-                self.read_aligned_rows(index, name, rows).ravel()[:_PREFIX_LENGTH].copy()
-            )
-        return self._compared_rows[key]
+    def read_prefix(self, index: int, name: str, row: int = 0) -> Array:
+        """Return the first elements of an aligned tensor, within which trained tensors differ.
 
-    def read_prefix(self, index: int, name: str) -> Array:
-        """Return the first elements of an aligned tensor, within which trained tensors differ."""
-        return self._read_compared_rows(index, name, get_prefix_rows(self.get_tensor_spec(name)))
+        With a ``row`` above 0, they are that row's or, in a vector, start with that element. They are cached,
+        because each input is compared with several others.
+        """
+        if (prefix := self._prefixes.get((index, name, row))) is None:
+            tensor = self.get_tensor_spec(name)
+            if len(tensor.shape) > 1:
+                values = self.read_aligned_rows(
+                    index, name, slice(row, row + 1) if row else get_prefix_rows(tensor)
+                )
+            elif is_class_tensor(self.plan, name) and not any(
+                tensor.axes
+            ):  # The catalog copies what it reads.
+                rows = slice(row, min(row + _PREFIX_LENGTH, tensor.element_count))
+                values = self.context.read_tensor(index, WEIGHT_PREFIX + name, rows)
+            else:
+                values = self.read_aligned_rows(index, name, slice(0, 1))[0, row:]
+            prefix = self._prefixes[index, name, row] = values.ravel()[:_PREFIX_LENGTH].copy()
+        return prefix
 
     def _has_equal_prefix(self, first: int, second: int, name: str) -> bool:
         """Inputs that lack the first classes have the base's prefix, so their first held row counts too."""
-        row = min(find_first_held_row(self.context, self.plan, index, name) for index in (first, second))
-        read_row = partial(self._read_compared_rows, name=name, rows=slice(row, row + 1))
-        if row and not np.array_equal(read_row(first), read_row(second)):
-            return False
-        return np.array_equal(self.read_prefix(first, name), self.read_prefix(second, name))
+        for index in (first, second):
+            if (index, name) not in self._first_held_rows:
+                self._first_held_rows[index, name] = find_first_held_row(self.context, self.plan, index, name)
+        held_row = min(self._first_held_rows[index, name] for index in (first, second))
+        return all(
+            np.array_equal(self.read_prefix(first, name, row), self.read_prefix(second, name, row))
+            for row in dict.fromkeys([held_row, 0])
+        )
 
     def has_equal_tensor(self, first: int, second: int, name: str) -> bool:
         """Return whether two inputs or bases hold the same aligned tensor."""
