@@ -3,7 +3,7 @@ import threading
 import numpy as np
 import pytest
 
-from fedmerge.merge.kernels.float_gemm import multiply_matrices
+from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.parallel import MIN_PARALLEL_ELEMENT_COUNT, TaskPool, iterate_in_parallel, map_in_parallel
 
 
@@ -58,3 +58,10 @@ def test_iteration_keeps_the_order_and_evaluates_one_batch_ahead(element_count, 
     counts = pool.run_task(count_evaluations)
     pool.shutdown(wait=True)
     assert counts == [(item, (item // batch_size + 1) * batch_size) for item in range(6)]
+
+
+@pytest.mark.parametrize("is_triangular", [False, True])
+def test_narrow_bands_of_a_symmetric_product_change_no_bit(is_triangular):
+    matrix = np.tril(np.random.default_rng(0).standard_normal((700, 700), np.float32))
+    product = run_in_pool(8, multiply_by_transpose, matrix, None, is_triangular)
+    np.testing.assert_array_equal(product, multiply_matrices(matrix.T, matrix))

@@ -296,9 +296,12 @@ def multiply_by_transpose(matrix: Array, add_to: Array | None = None, is_triangu
     """
     size = matrix.shape[1]
     output = np.zeros((size, size), matrix.dtype) if add_to is None else add_to
+    # Each band packs the matrix again, so they are narrow only if cores would be idle.
+    band_size = DEPTH_BLOCK if size >= get_core_share() * DEPTH_BLOCK // 2 else DEPTH_BLOCK // 2
 
     def multiply_band(start: int) -> None:
-        band, rows = slice(start, start + DEPTH_BLOCK), matrix[start if is_triangular else 0 :]
+        band = slice(start, start + band_size)
+        rows = matrix[start - start % DEPTH_BLOCK if is_triangular else 0 :]
         left = prepare_floats(read_contiguous_rows(rows.T, band))
         _multiply(left, prepare_floats(rows), False, output[band], True, LOWER_OUTPUT, start)
 
@@ -306,7 +309,7 @@ def multiply_by_transpose(matrix: Array, add_to: Array | None = None, is_triangu
         row_count = min(SUPERDIAGONAL_COUNT, size - start)
         transpose_block(prepare_floats(output), start * size, row_count, start, output, start)
 
-    map_in_parallel(multiply_band, range(0, size, DEPTH_BLOCK)[::-1], DEPTH_BLOCK * len(matrix))
+    map_in_parallel(multiply_band, range(0, size, band_size)[::-1], DEPTH_BLOCK * len(matrix))
     map_in_parallel(
         mirror_band, range(SUPERDIAGONAL_COUNT, size, SUPERDIAGONAL_COUNT), SUPERDIAGONAL_COUNT * size
     )
