@@ -1,10 +1,11 @@
 """The lease's timeouts grow with the holder's work, and with nothing else."""
 
 import time
+from types import SimpleNamespace
 
 import pytest
 
-from fedmerge.node.coordinator.lease_timeout import LoadMeter
+from fedmerge.node.coordinator.lease_timeout import LoadMeter, is_zone_unreachable
 
 
 @pytest.mark.parametrize(
@@ -33,3 +34,22 @@ def test_computation_of_this_process_raises_the_factor():
         pass
     meter.record_poll()
     assert meter.compute_timeout_factor() >= 2
+
+
+@pytest.mark.parametrize(
+    ("zones", "silent_indices", "expected"),
+    [
+        ("aabbcc", {0, 1}, True),
+        ("aabbcc", {0}, False),
+        ("aabbcc", {0, 1, 2}, False),
+        ("abc", {0}, False),
+        ([None] * 3, {0, 1}, False),
+    ],
+    ids=["zone", "holder", "other_zone_too", "only_host", "no_zones"],
+)
+def test_only_the_silence_of_exactly_its_zone_is_not_the_holders_load(zones, silent_indices, expected):
+    nodes = [SimpleNamespace(name=i, host=i, zone=zone, is_member=True) for i, zone in enumerate(zones)]
+    membership = SimpleNamespace(
+        get_node=nodes.__getitem__, list_nodes=lambda: nodes, is_live=lambda name: name not in silent_indices
+    )
+    assert is_zone_unreachable(membership, 0) == expected

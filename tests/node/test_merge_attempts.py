@@ -10,7 +10,8 @@ import pytest
 from fedmerge.errors import ConflictError
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.node import capacity
-from fedmerge.node.coordinator.attempts import record_attempt
+from fedmerge.node.coordinator.attempts import _update_interruptions, record_attempt
+from fedmerge.rounds.records import MergeAttempts
 from fedmerge.rounds.repository import Repository
 from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until_async
@@ -91,3 +92,13 @@ async def test_early_merge_is_refused_instead_of_delaying_other_retries(start_cl
         with pytest.raises(ConflictError, match="did not finish: 2"):
             async with record_attempt(node, names[0], "seal", None, None, is_early=True):
                 pass
+
+
+async def test_process_that_two_attempts_listed_counts_as_one_crash():
+    attempts = _update_interruptions(MergeAttempts(process_ids=("a", "b", "c")), {"b", "c"}, 1.0)
+    attempts = _update_interruptions(
+        attempts.model_copy(update={"process_ids": ("a", "b", "c")}), {"b", "c"}, 2.0
+    )
+    assert [item.time for item in attempts.interruptions] == [1.0]
+    attempts = _update_interruptions(attempts.model_copy(update={"process_ids": ("b", "c")}), {"c"}, 3.0)
+    assert [item.process_ids for item in attempts.interruptions] == [("a",), ("b",)]

@@ -209,3 +209,20 @@ def test_decisions_list_the_chunks_of_a_task_once():
     holders = {index: ["abc"[index % 3]] for index in range(50)}
     simulate_run(tasks, dict.fromkeys("abc", 2), holders, random.Random(0), paused_name="b")
     assert list(iteration_counts.values()) == [1] * 40
+
+
+@pytest.mark.parametrize(("is_confirmed", "expected_keys"), [(True, ["z"]), (False, ["x"])])
+def test_confirmed_copy_replaces_the_result_of_a_lost_worker(is_confirmed, expected_keys):
+    tasks = {
+        key: TaskInfo(dependencies, (Chunk(key, 2**28),), 0.1, 0)
+        for key, dependencies in {"x": (), "y": ("x",), "z": ("x", "y")}.items()
+    }
+    tasks["final"] = TaskInfo(("z",), (), 0, 0)
+    scheduler = Scheduler(tasks, "final", dict.fromkeys("ab", 2), {"x": "a", "y": "b", "z": "b"})
+    assert scheduler.assign_tasks(0) == [("a", "x")]
+    scheduler.complete_task("a", "x", 2**20, 0.1)
+    assert scheduler.assign_tasks(0) == [("b", "y")]
+    scheduler.confirm_copies("b", ["x"] * is_confirmed)
+    scheduler.complete_task("b", "y", 8, 0.1)
+    scheduler.remove_worker("a")
+    assert [key for _, key in scheduler.assign_tasks(0)] == expected_keys

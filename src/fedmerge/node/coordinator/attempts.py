@@ -47,12 +47,13 @@ async def record_graceful_stop(node: NodeContext) -> None:
 
 def _update_interruptions(attempts: MergeAttempts, healthy_ids: Set[str], now: float) -> MergeAttempts:
     """End the unfinished attempt. ``healthy_ids`` are the processes that are known not to have crashed."""
-    interruptions = tuple(
-        item.model_copy(update={"process_ids": tuple(sorted(lost_ids))})
-        for item in (*attempts.interruptions, Interruption(time=now, process_ids=attempts.process_ids))
-        if (lost_ids := set(item.process_ids) - healthy_ids)
-    )
-    return attempts.model_copy(update={"process_ids": (), "interruptions": interruptions})
+    interruptions, known_ids = [], set(healthy_ids)
+    for item in (*attempts.interruptions, Interruption(time=now, process_ids=attempts.process_ids)):
+        # A successor's attempt can list a process whose loss it has not noticed yet. That crashed only once.
+        if lost_ids := set(item.process_ids) - known_ids:
+            interruptions.append(item.model_copy(update={"process_ids": tuple(sorted(lost_ids))}))
+            known_ids |= lost_ids
+    return attempts.model_copy(update={"process_ids": (), "interruptions": tuple(interruptions)})
 
 
 def _get_retry_delay(failure_count: int) -> int:

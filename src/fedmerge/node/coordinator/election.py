@@ -20,7 +20,7 @@ from fedmerge.metadata.store import KeyUnchanged, Put
 from fedmerge.metadata.transactions import StoreReader
 from fedmerge.node.context import NodeContext
 from fedmerge.node.coordinator.attempts import record_graceful_stop
-from fedmerge.node.coordinator.lease_timeout import LoadMeter
+from fedmerge.node.coordinator.lease_timeout import LoadMeter, is_zone_unreachable
 from fedmerge.rounds.records import MergeActivity
 
 logger = logging.getLogger(__name__)
@@ -225,7 +225,8 @@ class Election:
         if lease.node is None or not lease.process_id:  # The holder has stopped or resigned.
             return True
         is_live = lease.node != self._node.config.name and self._node.membership.is_live(lease.node)
-        return self._unchanged_seconds >= lease.timeout_factor * (
+        factor = 1 if is_zone_unreachable(self._node.membership, lease.node) else lease.timeout_factor
+        return self._unchanged_seconds >= factor * (
             _LIVE_HOLDER_TIMEOUT_SECONDS if is_live else _UNREACHABLE_HOLDER_TIMEOUT_SECONDS
         )
 

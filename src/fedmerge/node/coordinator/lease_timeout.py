@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from fedmerge.membership.view import Membership
+
 _MAX_FACTOR = 16
 _WINDOW_SECONDS = 120.0
 _THREAD_STATISTICS_PATH = Path("/proc/thread-self/schedstat")
@@ -17,6 +19,19 @@ def read_runnable_seconds() -> float:
     except OSError:
         wait_nanoseconds = 0
     return time.process_time() + wait_nanoseconds / 1e9
+
+
+def is_zone_unreachable(membership: Membership, holder_name: str) -> bool:
+    """Return whether the holder is silent together with all other hosts of its zone, and no other node is.
+
+    Its load does not explain that, so it does not extend the timeout.
+    """
+    holder = membership.get_node(holder_name)
+    if holder is None or holder.zone is None:
+        return False
+    nodes = [node for node in membership.list_nodes() if node.is_member]
+    is_isolated = all(membership.is_live(node.name) == (node.zone != holder.zone) for node in nodes)
+    return is_isolated and len({node.host for node in nodes if node.zone == holder.zone}) > 1
 
 
 class LoadMeter:

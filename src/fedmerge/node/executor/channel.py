@@ -62,6 +62,10 @@ async def read_message(stream: StreamReader) -> tuple[Message, Arrays]:
     return message, arrays
 
 
+class SilentChannelError(EOFError):
+    """The peer has sent nothing for the reader's timeout."""
+
+
 class ChannelReader:
     """Reads messages from a peer that sends keepalives. Every end of the stream is an ``EOFError``.
 
@@ -96,4 +100,6 @@ class ChannelReader:
             await asyncio.sleep(KEEPALIVE_INTERVAL_SECONDS)
             is_silent = self._is_reading and self._stream.total_bytes == byte_count
             silent_seconds = silent_seconds + KEEPALIVE_INTERVAL_SECONDS if is_silent else 0.0
-        self._stream.set_exception(EOFError(f"the channel was silent for {self._timeout_seconds:g} s"))
+        self._stream.set_exception(
+            SilentChannelError(f"the channel was silent for {self._timeout_seconds:g} s")
+        )

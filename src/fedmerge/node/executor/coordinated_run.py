@@ -341,7 +341,8 @@ class CoordinatedRun:
                 self._scheduler.add_worker(name, event.thread_count)
             return
         match event:
-            case messages.TaskCompleted(key, size, seconds, table):
+            case messages.TaskCompleted(key, size, seconds, table, copied_keys):
+                self._scheduler.confirm_copies(name, copied_keys)
                 self._timeline.record_task(name, key, seconds)
                 self._tables[key] = table or self._tables.get(key, ())
                 if arrays:

@@ -65,7 +65,7 @@ class Keepalive:
 
 @dataclass(frozen=True)
 class WorkerReady:
-    """``task_keys`` are the started tasks of a resumed run. The finished ones were reported just before."""
+    """``task_keys`` are the running tasks and the results of a resumed run. The results were just reported."""
 
     thread_count: int
     task_keys: tuple[str, ...] = ()
@@ -84,13 +84,15 @@ class ChunksArrived:
 class TaskCompleted:
     """Its arrays are the result, if that is small. ``size`` is in bytes, and None for an empty result.
 
-    ``table`` describes a large result. A worker of an earlier release sends none.
+    ``table`` describes a large result, and ``copied_keys`` are the large dependencies that the worker has.
+    A worker of an earlier release sends neither.
     """
 
     key: str
     size: int | None
     seconds: float
     table: ArrayTable = ()
+    copied_keys: tuple[str, ...] = ()
     type: Literal["completed"] = "completed"
 
 

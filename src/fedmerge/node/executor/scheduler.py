@@ -7,6 +7,7 @@ here can change a result, because tasks are pure.
 
 import heapq
 import math
+import zlib
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
@@ -105,6 +106,7 @@ class Scheduler:
         self._empty_keys: set[str] = set()
         self._holders: dict[str, str] = {}
         self._copies: defaultdict[str, set[str]] = defaultdict(set)
+        self._confirmed_copies: defaultdict[str, set[str]] = defaultdict(set)  # The others are assumed.
         self._result_sizes: dict[str, int] = {}
         self._start_times: defaultdict[str, dict[str, float]] = defaultdict(dict)
         self._estimated_seconds = self._measured_seconds = 1.0
@@ -250,17 +252,18 @@ class Scheduler:
         is_inline = size is None or size <= MAX_INLINE_BYTES
         if key not in self._missing_counts:  # A hedged copy finished first.
             if key in self._holders:
-                self._copies[key].add(name)
+                self.confirm_copies(name, [key])
                 return []
             return [] if is_inline else [(name, key)]
-        self._estimated_seconds += self._tasks[key].cost_seconds
-        self._measured_seconds += duration_seconds
+        if duration_seconds:  # Otherwise the worker did not run the task.
+            self._estimated_seconds += self._tasks[key].cost_seconds
+            self._measured_seconds += duration_seconds
         self._remove_ready(key)
         if size is None:
             self._empty_keys.add(key)
         elif not is_inline:
             self._holders[key] = name
-            self._copies[key].add(name)
+            self.confirm_copies(name, [key])
             self._result_sizes[key] = size
         releases, finished_keys = [], [key]
         while finished_keys:
@@ -288,9 +291,15 @@ class Scheduler:
         releases = []
         for key in (*dependencies, finished_key):
             if self._consumer_counts[key] == 0 and key in self._holders:
-                del self._holders[key]
+                del self._holders[key], self._confirmed_copies[key]
                 releases += [(name, key) for name in self._copies.pop(key) if name in self._workers]
         return releases
+
+    def confirm_copies(self, name: str, keys: Iterable[str]) -> None:
+        """Record that worker ``name`` has the large results ``keys``, so that it can replace their holder."""
+        for key in self._holders.keys() & keys:
+            self._copies[key].add(name)
+            self._confirmed_copies[key].add(name)
 
     def fail_task(self, name: str, key: str) -> bool:
         """Record a failed attempt. Return whether the task is still needed, in which case it runs again."""
@@ -308,7 +317,12 @@ class Scheduler:
         for key in list(self._workers[name].running):
             self._stop_task(name, key)
         del self._workers[name]
-        self._holders = {key: holder for key, holder in self._holders.items() if holder != name}
+        for key, holder in list(self._holders.items()):
+            (names := self._confirmed_copies[key]).discard(name)
+            if not names:
+                del self._holders[key]
+            elif holder == name:
+                self._holders[key] = min(names, key=lambda other: zlib.crc32(f"{other}/{key}".encode()))
         self._plan_pending_tasks()
 
     def _plan_pending_tasks(self) -> None:

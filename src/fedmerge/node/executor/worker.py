@@ -24,6 +24,7 @@ from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.service import StorageService
 
 _COORDINATOR_TIMEOUT_SECONDS = 20.0
+_SUCCESSOR_TIMEOUT_SECONDS = 30.0  # Above the longest timeout of an unreachable coordinator's lease.
 _DETACHED_POLL_SECONDS = 0.1
 _RELEASE_DELAY_SECONDS = 10.0  # Until the publication and the first downloads are over.
 
@@ -114,7 +115,8 @@ class Worker:
     async def _handle_channel(self, request: web.Request) -> web.StreamResponse:
         """The end of the request's body ends the run. After a lost connection, it awaits a successor."""
         run_id, response, run = request.match_info["run_id"], web.StreamResponse(), None
-        is_connection_lost, reason = False, "a later attempt has taken the merge over"
+        is_connection_lost = is_silent = False
+        reason = "a later attempt has taken the merge over"
         self._command_streams.add(request.content)
         try:
             with channel.ChannelReader(request.content, _COORDINATOR_TIMEOUT_SECONDS) as reader:
@@ -127,12 +129,12 @@ class Worker:
         except (ConnectionError, ClientError):
             is_connection_lost = True
         except EOFError as error:
-            reason = str(error)
+            reason, is_silent = str(error), isinstance(error, channel.SilentChannelError)
         finally:
             self._command_streams.remove(request.content)
             if run is not None and run.response is response:
                 run.response = None
-                if is_connection_lost:
+                if is_connection_lost or is_silent:  # A destroyed machine closes no connection.
                     self._expirations[run_id] = asyncio.create_task(self._expire_run(run_id))
                 else:
                     self._close_run(run_id)
@@ -166,7 +168,7 @@ class Worker:
         """No successor uses a worker with a slow link, whose tasks would keep that link saturated."""
         run, name = self._runs[run_id], self._membership.local_node.name
         with suppress(TimeoutError):
-            async with asyncio.timeout(_COORDINATOR_TIMEOUT_SECONDS):
+            async with asyncio.timeout(_SUCCESSOR_TIMEOUT_SECONDS):
                 while not (run.has_deleted_input or self._membership.is_link_slow(name)):
                     await asyncio.sleep(_DETACHED_POLL_SECONDS)
         self._close_run(run_id)

@@ -8,7 +8,7 @@ import time
 from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, aclosing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -133,8 +133,7 @@ class WorkerRun:
                 self._running_keys.add(key)
                 self._start_background_task(self._execute_task(self._graph.tasks[key], holders))
             case messages.TaskResult(key):
-                self._completions.pop(key, None)
-                self.results[key] = arrays
+                self._add_copy(key, arrays)
             case messages.ReleaseResult(key):
                 self._completions.pop(key, None)
                 self.results.pop(key, None)
@@ -230,7 +229,8 @@ class WorkerRun:
                 report = messages.JobRefused(error.code, error.message)
         else:
             self.results[task.key] = result
-            report = self._completions[task.key] = _describe_completion(task.key, result, seconds)
+            completion = self._completions[task.key] = _describe_completion(task.key, result, seconds)
+            report = replace(completion, copied_keys=tuple(holders.keys() & self.results.keys()))
         self._running_keys.discard(task.key)
         await self._write_reports(report)
 
@@ -300,7 +300,13 @@ class WorkerRun:
     async def _fetch_result(self, key: str, holder: str) -> Arrays:
         try:
             fetch = partial(self._resources.fetch_result, self._run_id, holder, key)
-            result = self.results[key] = await self.spiller.fetch_result(fetch)
+            self._add_copy(key, result := await self.spiller.fetch_result(fetch))
             return result
         finally:
             del self._fetches[key]
+
+    def _add_copy(self, key: str, result: Arrays) -> None:
+        """A successor of the coordinator also uses the results that this worker only received."""
+        self.results[key] = result
+        if key not in self._running_keys:
+            self._completions[key] = _describe_completion(key, result, seconds=0.0)
