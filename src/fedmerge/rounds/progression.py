@@ -41,10 +41,13 @@ async def seal_round(
 
     The guarded reads precede the count, so the seal fails if an upload was accepted or rejected since.
     """
-    federation = await transaction.read_federation(federation_name)
-    if await _has_pending_rejections(transaction, federation_name):
+    federation, has_pending_rejections, _ = await asyncio.gather(
+        transaction.read_federation(federation_name),
+        _has_pending_rejections(transaction, federation_name),
+        transaction.read_entry(FederationKeys(federation_name).last_acceptance.path),
+    )
+    if has_pending_rejections:
         return
-    await transaction.read_entry(FederationKeys(federation_name).last_acceptance.path)
     participations = await repository.list_participations(federation_name, federation.round.number)
     accepted = [entry.accepted for entry in participations if entry.accepted]
     if not lifecycle.is_ready_to_seal(federation.round, participations, transaction.now):

@@ -6,7 +6,7 @@ recorded a graceful stop, so a pause or a partition stops counting when it ends.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Set
+from collections.abc import AsyncIterator, Awaitable, Set
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from datetime import UTC, datetime
 
@@ -68,10 +68,12 @@ async def record_attempt(
     request: MergeRequest,
     spec: ModelSpec,
     is_early: bool = False,
+    preparation: Awaitable[object] | None = None,
 ) -> AsyncIterator[None]:
     """Enter if the merge may run now, and otherwise raise a ``ConflictError`` that gives the cause.
 
     An attempt with ``is_early`` waits for uploads, so it is refused if it would make other retries wait.
+    ``preparation`` runs beside the attempt's transaction. If it fails, the attempt does not count.
     """
     key, membership = FederationKeys(federation_name).get_attempts_key(activity_id), node.membership
 
@@ -102,15 +104,18 @@ async def record_attempt(
 
     async def start_attempt(transaction: Transaction) -> tuple[MergeAttempts, ConflictError | None]:
         """Return the record without this attempt, and the error if the attempt may not run."""
-        await transaction.read_federation(federation_name)  # No write may follow its deletion.
-        stored = await transaction.read_record(key) or MergeAttempts()
         nodes = membership.get_nodes_by_name()
         versions_by_process = {
             heartbeat.process_id: peer.algorithm_version
             for name, peer in nodes.items()
             if (heartbeat := membership.get_heartbeat(name))
         }
-        stops = await asyncio.gather(*(node.repository.read_record(_get_stops_key(name)) for name in nodes))
+        _, record, stops = await asyncio.gather(
+            transaction.read_federation(federation_name),  # No write may follow its deletion.
+            transaction.read_record(key),
+            asyncio.gather(*(node.repository.read_record(_get_stops_key(name)) for name in nodes)),
+        )
+        stored = record or MergeAttempts()
         healthy_ids = set(versions_by_process).union(*(item.process_ids for item in stops if item))
         changed = earlier = _update_interruptions(stored, healthy_ids, transaction.now)
         if (error := find_backoff_error(earlier, transaction.now)) is None:
@@ -148,6 +153,12 @@ async def record_attempt(
         earlier, backoff_error = await node.repository.run_transaction(start_attempt)
         if backoff_error is not None:
             raise backoff_error
+        try:
+            if preparation is not None:
+                await preparation
+        except Exception:
+            await node.repository.run_transaction(withdraw_attempt)
+            raise
         try:
             yield
         except (MemoryError, FedmergeError) as error:

@@ -67,8 +67,18 @@ class _EarlyMerge:
 
     async def finish_merge(self, on_progress: ProgressCallback) -> MergeOutput:
         self._on_progress = on_progress
-        self._seal.set()
+        self.confirm_seal()
         return await self.task
+
+    @property
+    def is_usable(self) -> bool:
+        """Whether it runs, or has a result that no publication has taken yet."""
+        if not self.task.done():
+            return not self.task.cancelling()
+        return self._on_progress is None and not self.task.cancelled() and not self.task.exception()
+
+    def confirm_seal(self) -> None:
+        self._seal.set()
 
     def cancel_expiration(self) -> None:
         self._expiration.cancel()
@@ -108,7 +118,7 @@ class _EarlyMerge:
 
     def _handle_end(self, task: asyncio.Task[MergeOutput]) -> None:
         self.cancel_expiration()
-        if not task.cancelled() and (error := task.exception()) and not self._seal.is_set():
+        if not task.cancelled() and (error := task.exception()) and self._on_progress is None:
             logger.warning(
                 "The merge before the seal failed, and will be repeated after it: %s",
                 error,
@@ -138,17 +148,19 @@ class EarlyMerger:
                 if sum(tensor.element_count for tensor in spec.tensors) >= MIN_ELEMENT_COUNT:
                     await self._follow_uploads(federation)
 
+    def confirm_seal(self, current: Round) -> None:
+        """Let the merge of the sealed request store its files, while the driver prepares the publication."""
+        if (merge := self._merge) and current.seal_id and merge.request.digest == current.request_digest:
+            digests = [item.digest for item in merge.request.inputs]
+            if len(set(digests)) == len(digests):  # The driver rejects a copy, and so voids the seal.
+                merge.confirm_seal()
+
     def find_merge(
         self, request: MergeRequest
     ) -> Callable[[ProgressCallback], Awaitable[MergeOutput]] | None:
         """Return a function that finishes the merge of the sealed ``request``, if that merge is running."""
         merge = self._merge
-        if (
-            merge is None
-            or merge.request.digest != request.digest
-            or merge.task.done()
-            or merge.task.cancelling()
-        ):
+        if merge is None or merge.request.digest != request.digest or not merge.is_usable:
             return None
         merge.cancel_expiration()
         return merge.finish_merge

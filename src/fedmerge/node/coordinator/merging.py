@@ -1,9 +1,9 @@
 """Runs a merge request on the cluster, for publication and for replay."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Container
-from functools import partial
+from collections.abc import Awaitable, Callable, Container, Mapping
 
+from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import FedmergeError
 from fedmerge.formats.digest import DescriptorSummary
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
@@ -20,6 +20,7 @@ from fedmerge.protocol.messages import ErrorDetail, MergeProgress
 from fedmerge.rounds.administration.reference_inputs import read_object_id
 from fedmerge.rounds.records import MergeActivity
 from fedmerge.storage.records import StoredObject
+from fedmerge.storage.shared_tensors import read_model_offsets
 
 _PENDING_BATCH_COUNT = 40  # Bounds the decoded descriptors in memory, and the wait of the node's other reads.
 _RECORD_BATCH_COUNT = 250  # Bounds one iteration of the event loop.
@@ -48,7 +49,7 @@ async def load_job(
 ) -> MergeJob:
     """``pending_ids`` are the uploads of ``request`` that are not accepted yet."""
 
-    async def load_input(item: RequestInput) -> JobInput:
+    async def load_input(summaries: Mapping[str, DescriptorSummary], item: RequestInput) -> JobInput:
         if is_pending := item.upload_id in pending_ids:
             plan = await node.get_upload_plan(federation_name, str(item.upload_id))
             summary = DescriptorSummary.from_descriptor(plan.descriptor)
@@ -66,18 +67,33 @@ async def load_job(
             summary.block_digests,
         )
 
+    async def load_inputs() -> tuple[JobInput, ...]:
+        accepted_ids = [str(item.upload_id) for item in request.inputs if item.upload_id not in pending_ids]
+        summaries = await (summary_cache or SummaryCache(node, federation_name)).load_summaries(accepted_ids)
+        inputs: list[JobInput] = []
+        batch_count = _PENDING_BATCH_COUNT if pending_ids else _RECORD_BATCH_COUNT
+        for start in range(0, len(request.inputs), batch_count):
+            items = request.inputs[start : start + batch_count]
+            inputs += await asyncio.gather(*(load_input(summaries, item) for item in items))
+        return tuple(inputs)
+
     specs = {digest: await node.get_spec(federation_name, digest) for digest in request.spec_digests}
-    accepted_ids = [str(item.upload_id) for item in request.inputs if item.upload_id not in pending_ids]
-    summaries = await (summary_cache or SummaryCache(node, federation_name)).load_summaries(accepted_ids)
-    inputs: list[JobInput] = []
-    batch_count = _PENDING_BATCH_COUNT if pending_ids else _RECORD_BATCH_COUNT
-    for start in range(0, len(request.inputs), batch_count):
-        inputs += await asyncio.gather(*map(load_input, request.inputs[start : start + batch_count]))
+    inputs, (models, offsets) = await asyncio.gather(
+        load_inputs(), _load_models(node, federation_name, request)
+    )
+    return MergeJob(request, specs, inputs, models, offsets)
+
+
+async def _load_models(
+    node: NodeContext, federation_name: str, request: MergeRequest
+) -> tuple[dict[int, StoredObject], dict[int, dict[str, int]]]:
+    """Return ``models`` and ``model_offsets`` of the job."""
     models = {model.version: await read_object(node, federation_name, model) for model in request.models}
     if request.reference_inputs:
         object_id = await read_object_id(node.repository, federation_name, request.reference_inputs.digest)
         models[REFERENCE_INDEX] = await node.storage.get_object(object_id)
-    return MergeJob(request, specs, tuple(inputs), models)
+    offsets = await asyncio.gather(*(read_model_offsets(node.storage, model) for model in models.values()))
+    return models, dict(zip(models, offsets, strict=True))
 
 
 async def merge_on_cluster(
@@ -99,15 +115,16 @@ async def merge_on_cluster(
         error = activities.get(activity_id, MergeActivity()).error
         activities[activity_id] = MergeActivity(progress=progress, error=error)
 
-    timeline = Timeline()
-    run_merge = finish_early_merge or partial(
-        node.executor.run_merge,
-        await load_job(node, federation_name, request, summary_cache=summary_cache),
-        store_files=store_files,
-        may_resume=may_resume,
-        timeline=timeline,
-    )
-    timeline.record_stage("job")
-    spec = await node.get_spec(federation_name, request.spec_digest)
-    async with record_attempt(node, federation_name, activity_id, request, spec):
-        return await run_merge(report_progress)
+    timeline, spec = Timeline(), await node.get_spec(federation_name, request.spec_digest)
+    if finish_early_merge is not None:
+        async with record_attempt(node, federation_name, activity_id, request, spec):
+            return await finish_early_merge(report_progress)
+    loading = asyncio.create_task(load_job(node, federation_name, request, summary_cache=summary_cache))
+    loading.add_done_callback(lambda _: timeline.record_stage("job"))
+    try:
+        async with record_attempt(node, federation_name, activity_id, request, spec, preparation=loading):
+            return await node.executor.run_merge(
+                loading.result(), report_progress, store_files, may_resume, timeline=timeline
+            )
+    finally:
+        await cancel_tasks([loading])

@@ -92,6 +92,7 @@ class RoundDriver:
         if federation is None:  # It was deleted, so the coordinator is about to cancel this driver.
             return
         current, now = federation.round, self._repository.get_time()
+        self._early_merger.confirm_seal(current)
         due_times = (
             current.deadline,
             lifecycle.get_earliest_open_time(federation),
@@ -120,7 +121,9 @@ class RoundDriver:
         if current.seal_id and not current.request_digest:
             await self._create_request(progression.write_request)
         state = (federation, last_acceptance, lifecycle.is_past_deadline(current, now))
-        if current.is_open and state != self._counted_state and await self._try_sealing(federation, now):
+        if current.is_open and state != self._counted_state:
+            if not await self._try_sealing(federation, now):
+                return  # ``federation`` is outdated.
             self._counted_state = state
         await self._early_merger.update_prediction(federation)
 

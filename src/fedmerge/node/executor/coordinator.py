@@ -38,7 +38,7 @@ from fedmerge.node.executor.worker import Worker
 from fedmerge.node.executor.worker_run import ResultUnavailableError
 from fedmerge.storage.records import StoredFile, StoredObject
 from fedmerge.storage.service import StorageService
-from fedmerge.storage.shared_tensors import is_worth_sharing, read_model_offsets, store_changed_tensors
+from fedmerge.storage.shared_tensors import is_worth_sharing, store_changed_tensors
 
 logger = logging.getLogger(__name__)
 
@@ -114,12 +114,10 @@ class ClusterExecutor:
         timeline = timeline or Timeline()
         timeline.record_stage("attempt")
         attempt = (self.coordinator_term, next(self._run_counter))
-        offsets = await asyncio.gather(*(read_model_offsets(self._storage, m) for m in job.models.values()))
-        model_offsets = dict(zip(job.models, offsets, strict=True))
         held_positions = [
             i for i, item in enumerate(job.inputs) if self._storage.has_live_holders(item.stored_object)
         ]
-        document = await asyncio.to_thread(JobDocument.from_job, job, model_offsets, held_positions)
+        document = await asyncio.to_thread(JobDocument.from_job, job, job.model_offsets, held_positions)
         command = messages.StartJob(document.model_dump_json(), may_resume, attempt)
         timeline.record_stage("document")
         run_id = job.request.digest if store_files else uuid.uuid4().hex

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from statistics import fmean
 from typing import NamedTuple, Self
 
@@ -55,6 +55,7 @@ class MergeJob:
     specs: dict[str, ModelSpec]
     inputs: tuple[JobInput, ...]
     models: dict[int, StoredObject]
+    model_offsets: dict[int, dict[str, int]] = field(default_factory=dict)
 
 
 class InputDocument(Schema):

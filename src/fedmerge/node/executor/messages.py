@@ -65,7 +65,7 @@ class Keepalive:
 
 @dataclass(frozen=True)
 class WorkerReady:
-    """``task_keys`` are the running tasks and the results of a resumed run. The results were just reported."""
+    """``task_keys`` are the running tasks and the results of a resumed run. Their reports precede it."""
 
     thread_count: int
     task_keys: tuple[str, ...] = ()
