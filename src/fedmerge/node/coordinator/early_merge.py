@@ -178,9 +178,7 @@ class EarlyMerger:
         # A node that lacks the newest algorithm may also lack the messages of an early merge.
         version = merge_requests.select_algorithm_version(self._node.membership.list_nodes())
         can_publish = now >= lifecycle.get_earliest_publication_time(federation)
-        # Until the first upload of a burst ends, the links are full, and a merge would only delay the others.
-        has_acceptance = len(pending_ids) < len(upload_ids)
-        if not (has_acceptance and can_publish and version == NEWEST_ALGORITHM_VERSION):
+        if not (upload_ids and can_publish and version == NEWEST_ALGORITHM_VERSION):
             self._predicted_state = None
             await self.cancel_merge()
             return
