@@ -7,7 +7,7 @@ A task returns the same bits wherever and however often it runs.
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
@@ -154,6 +154,12 @@ class Task:
     prefetches_results: bool = False
     unlikely_reads: frozenset[TensorReference] = frozenset()
     shares_dependencies: bool = False
+
+    def replace_fields(self, **changes: Any) -> "Task":
+        """Like ``dataclasses.replace``, which takes too long for each view of thousands of tasks."""
+        task = object.__new__(Task)
+        task.__dict__.update(self.__dict__, **changes)
+        return task
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ If an input's old base is lost, its change applies to the plan's base, as rebasi
 """
 
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import cache, partial
 from itertools import groupby
 
@@ -14,7 +14,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.update_schema import CODES_PREFIX, SCALES_PREFIX, WEIGHT_PREFIX, find_quantized_names
 from fedmerge.merge.change_decoding import decode_rows
 from fedmerge.merge.graph import BASE_INDEX, MergePlan, Rows, TaskGraph, TensorReference, select_rows
-from fedmerge.merge.reads import ReadBlock, ReadBlocks, get_read_keys, list_blocks
+from fedmerge.merge.reads import DeferredReads, ReadBlock, ReadBlocks, get_read_keys, list_blocks
 from fedmerge.merge.row_cache import RowCache
 from fedmerge.merge.views import ContextView, apply_view
 
@@ -31,13 +31,14 @@ def decode_quantized_inputs(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
     quantized_keys, tasks = frozenset().union(*set(keys.values())), []
     changes = _Changes(plan, keys, quantized_keys)
     for task in graph.tasks.values():
-        if not quantized_keys.isdisjoint(get_read_keys(task.reads)):
+        if isinstance(task.reads, DeferredReads) or not quantized_keys.isdisjoint(get_read_keys(task.reads)):
             unlikely = {source for read in task.unlikely_reads for source in changes.list_sources(read)}
             if unlikely:
                 likely_reads = (read for read in task.reads if read not in task.unlikely_reads)
                 unlikely.difference_update(*map(changes.list_sources, likely_reads))
-            reads = ReadBlocks(tuple(dict.fromkeys(changes.iterate_source_blocks(task.reads))))
-            tasks.append(replace(task, reads=reads, unlikely_reads=frozenset(unlikely)))
+            list_reads = partial(changes.translate_reads, task.reads)
+            reads = DeferredReads(list_reads) if task.condition_key else list_reads()
+            tasks.append(task.replace_fields(reads=reads, unlikely_reads=frozenset(unlikely)))
     return apply_view(graph, tasks, partial(_DecodingContext, changes=changes))
 
 
@@ -54,6 +55,9 @@ class _Changes:
     _source_blocks: dict[ReadBlock, list[ReadBlock]] = field(default_factory=dict)
     _source_keys: dict[object, tuple[list[ReadBlock], tuple[str, ...]]] = field(default_factory=dict)
     """The reads of the base and an input's own keys, by its encoding and the keys of a block."""
+
+    def translate_reads(self, reads: Iterable[TensorReference]) -> ReadBlocks:
+        return ReadBlocks(tuple(dict.fromkeys(self.iterate_source_blocks(reads))))
 
     def iterate_source_blocks(self, reads: Iterable[TensorReference]) -> Iterator[ReadBlock]:
         """Yield the sources of ``reads``. Neighbouring inputs with the same keys and base share a block."""

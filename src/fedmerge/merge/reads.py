@@ -3,8 +3,9 @@
 See journal/design/read-blocks.md.
 """
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Set
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import groupby
 from operator import itemgetter
 from typing import NamedTuple, Self
@@ -42,6 +43,26 @@ class ReadBlocks(Collection[TensorReference]):
         )
 
 
+class DeferredReads(ReadBlocks):
+    """Reads that are listed on first use, because most conditional tasks never run.
+
+    They must not be empty. ``known_keys`` are some of their keys.
+    """
+
+    def __init__(
+        self, list_reads: Callable[[], Iterable[TensorReference]], known_keys: Set[str] = frozenset()
+    ) -> None:
+        self._list_reads = list_reads
+        self.known_keys = known_keys
+
+    @cached_property
+    def blocks(self) -> tuple[ReadBlock, ...]:  # type: ignore[override]
+        return tuple(list_blocks(self._list_reads()))
+
+    def __bool__(self) -> bool:
+        return True
+
+
 def list_blocks(reads: Iterable[TensorReference]) -> Iterable[ReadBlock]:
     if isinstance(reads, ReadBlocks):
         return reads.blocks
@@ -60,3 +81,8 @@ def get_read_keys(reads: Iterable[TensorReference]) -> set[str]:
     if isinstance(reads, ReadBlocks):
         return {key for block in reads.blocks for key in block.keys}
     return set(map(itemgetter(1), reads))
+
+
+def reads_only_keys(reads: Iterable[TensorReference], keys: Set[str]) -> bool:
+    is_refuted = isinstance(reads, DeferredReads) and not reads.known_keys <= keys
+    return not is_refuted and get_read_keys(reads) <= keys

@@ -32,7 +32,7 @@ from fedmerge.merge.graph import (
     TensorReference,
     select_rows,
 )
-from fedmerge.merge.reads import get_read_keys
+from fedmerge.merge.reads import get_read_keys, reads_only_keys
 from fedmerge.merge.views import ContextView, apply_view
 
 _RowLister = Callable[[TaskContext, TensorReference], Sequence[slice | None]]
@@ -59,8 +59,10 @@ def relay_class_vectors(plan: MergePlan, graph: TaskGraph) -> TaskGraph:
         return graph
     keys = {CLASS_NAMES_KEY, CLASS_COUNTS_KEY, CLASS_STATISTIC_KEYS.classes, CLASS_STATISTIC_KEYS.counts}
     keys |= {WEIGHT_PREFIX + name for name in plan.spec.class_tensor_names}
-    tasks = [task for task in graph.tasks.values() if {weights[0].key} < get_read_keys(task.reads) <= keys]
-    tasks = [task for task in tasks if weights[0] in task.reads]
+    tasks = [task for task in graph.tasks.values() if reads_only_keys(task.reads, keys)]
+    tasks = [
+        task for task in tasks if {weights[0].key} < get_read_keys(task.reads) and weights[0] in task.reads
+    ]
     reads = (read for task in tasks for read in task.reads if read.input_index >= 0 and read not in weights)
     return _add_relay(graph, "relay/vectors", tasks, dict.fromkeys(reads), lambda context, read: [None])
 

@@ -6,6 +6,7 @@ from functools import partial
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.merge.graph import Arrays, Rows, Task, TaskContext, TaskGraph, TensorReference, select_rows
+from fedmerge.merge.reads import DeferredReads
 
 
 @dataclass(frozen=True)
@@ -38,25 +39,31 @@ def apply_view(
     ``list_sources(reference)`` returns the tensors that the view may read to present ``reference``.
     By default, that is only ``reference``.
     """
-    wrapped_tasks = {
-        task.key: replace(
-            add_view(task, create_view),
-            reads=tuple(dict.fromkeys(source for read in task.reads for source in list_sources(read)))
-            if list_sources
-            else task.reads,
-        )
-        for task in tasks
-    }
+    wrapped_tasks = {}
+    for task in tasks:
+        wrapped = add_view(task, create_view)
+        wrapped_tasks[task.key] = _translate_reads(wrapped, list_sources) if list_sources else wrapped
     return replace(graph, tasks={**graph.tasks, **wrapped_tasks})
 
 
 def add_view(task: Task, create_view: Callable[[TaskContext], TaskContext]) -> Task:
     """Return ``task`` reading through a view that needs no further tensors."""
-    return replace(task, function=partial(_run_task, task, create_view))
+    return task.replace_fields(function=partial(_run_task, task, create_view))
 
 
 def is_alignment_task(task: Task) -> bool:
     return task.key.startswith("align/")
+
+
+def _translate_reads(
+    task: Task, list_sources: Callable[[TensorReference], Iterable[TensorReference]]
+) -> Task:
+    def list_reads() -> tuple[TensorReference, ...]:
+        return tuple(dict.fromkeys(source for read in task.reads for source in list_sources(read)))
+
+    first_read = next(iter(task.reads), None) if task.condition_key else None
+    known_keys = {source.key for source in list_sources(first_read)} if first_read else set()
+    return task.replace_fields(reads=DeferredReads(list_reads, known_keys) if known_keys else list_reads())
 
 
 def _run_task(task: Task, create_view: Callable[[TaskContext], TaskContext], context: TaskContext) -> Arrays:

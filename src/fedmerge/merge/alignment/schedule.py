@@ -380,7 +380,7 @@ class _Schedule:
     def _add_conditional_task(self, task: Task, movable_key: str) -> None:
         condition_key = DECISION_KEY if self._is_realigning else movable_key
         function = partial(functions.run_conditionally, condition_key, task.function)
-        self.tasks.append(replace(task, function=function, condition_key=condition_key))
+        self.tasks.append(task.replace_fields(function=function, condition_key=condition_key))
 
     def _add_match_tasks(
         self,
