@@ -49,21 +49,24 @@ def simulate_run(tasks, thread_counts, chunk_holders, generator, *, failure_rate
     return now, executions, set().union(*stored.values())
 
 
-def create_random_graph(generator, names):
+def create_random_graph(generator, names, has_light_tasks):
     tasks = {}
     for index in range(80):
         dependencies = tuple(generator.sample(sorted(tasks), min(len(tasks), generator.randrange(4))))
         chunks = (Chunk(generator.randrange(10), 2**24),)
         tasks[str(index)] = TaskInfo(dependencies, chunks, generator.uniform(0.001, 0.3), 80 - index)
+        if has_light_tasks and index % 2:
+            tasks[str(index)] = TaskInfo(dependencies, (), 0, 80 - index, is_light=True)
     tasks["final"] = TaskInfo(tuple(str(index) for index in range(70, 80)), (), 0, 0)
     return tasks, {index: generator.sample(names, 2) for index in range(10)}
 
 
 @pytest.mark.parametrize("failure_rate", [0.0, 0.05])
-def test_random_graphs_finish_while_workers_are_lost(failure_rate):
+@pytest.mark.parametrize("has_light_tasks", [False, True])
+def test_random_graphs_finish_while_workers_are_lost(failure_rate, has_light_tasks):
     for seed in range(100):
         generator = random.Random(seed)
-        tasks, chunk_holders = create_random_graph(generator, list("abcde"))
+        tasks, chunk_holders = create_random_graph(generator, list("abcde"), has_light_tasks)
         _, executions, remaining = simulate_run(
             tasks, dict.fromkeys("abcde", 2), chunk_holders, generator, failure_rate=failure_rate
         )
@@ -72,10 +75,11 @@ def test_random_graphs_finish_while_workers_are_lost(failure_rate):
             assert remaining <= set(tasks["final"].dependencies)
 
 
-def test_tasks_of_a_paused_worker_are_hedged():
+@pytest.mark.parametrize("has_light_tasks", [False, True])
+def test_tasks_of_a_paused_worker_are_hedged(has_light_tasks):
     for seed in range(30):
         generator = random.Random(seed)
-        tasks, chunk_holders = create_random_graph(generator, list("abc"))
+        tasks, chunk_holders = create_random_graph(generator, list("abc"), has_light_tasks)
         _, executions, _ = simulate_run(
             tasks, dict.fromkeys("abc", 2), chunk_holders, generator, paused_name="b"
         )
@@ -226,3 +230,35 @@ def test_confirmed_copy_replaces_the_result_of_a_lost_worker(is_confirmed, expec
     scheduler.complete_task("b", "y", 8, 0.1)
     scheduler.remove_worker("a")
     assert [key for _, key in scheduler.assign_tasks(0)] == expected_keys
+
+
+def test_light_task_runs_beside_its_result_on_a_worker_without_a_free_slot():
+    tasks = {str(index): TaskInfo(("result",), (Chunk("input", 2**30),), 5.0, 1) for index in range(4)}
+    tasks["result"] = TaskInfo((), (Chunk("input", 2**30),), 0.1, 2)
+    tasks["selection"] = TaskInfo(("result",), (), 0, 0, is_light=True)
+    tasks["final"] = TaskInfo(tuple(tasks), (), 0, 0)
+    scheduler = Scheduler(tasks, "final", dict.fromkeys("ab", 1), {"input": "a"})
+    assert scheduler.assign_tasks(0) == [("a", "result")]
+    scheduler.complete_task("a", "result", 2**23, 0.1)
+    assert sorted(scheduler.assign_tasks(0)) == [("a", "0"), ("a", "1"), ("a", "selection")]
+
+
+@pytest.mark.parametrize("cost_seconds", [0.1, 1.0], ids=["short", "long"])
+@pytest.mark.parametrize(("slowdown", "expected_names"), [(1.3, {"a", "b", "c"}), (6, {"b", "c"})])
+def test_tasks_avoid_a_slow_worker_while_another_has_their_input(cost_seconds, slowdown, expected_names):
+    tasks = {f"first/{name}": TaskInfo((), (Chunk(name, 2**28),), 1.0, 1) for name in "abc"}
+    first_keys = tuple(tasks)
+    tasks |= {f"next/{i}": TaskInfo(first_keys, (Chunk("all", 2**20),), cost_seconds, 0) for i in range(3)}
+    tasks["final"] = TaskInfo(tuple(tasks), (), 0, 0)
+    scheduler = Scheduler(tasks, "final", dict.fromkeys("abc", 8), {n: n for n in "abc"} | {"all": "abc"})
+    for name, key in scheduler.assign_tasks(0):
+        scheduler.complete_task(name, key, 8, 4.0 * (slowdown if name == "a" else 1))
+    assert {name for name, _ in scheduler.assign_tasks(30)} == expected_names
+
+
+def test_overdue_task_is_hedged_on_another_holder_while_chunks_arrive():
+    tasks = {key: TaskInfo((), [Chunk(key, 2**28)], 0.1, 0) for key in "xy"}
+    tasks["final"] = TaskInfo(tuple(tasks), (), 0, 0)
+    scheduler = Scheduler(tasks, "final", dict.fromkeys("abc", 4), dict.fromkeys("xy", "ab"), "y")
+    assert scheduler.assign_tasks(0) == [("a", "x")]
+    assert scheduler.hedge_tasks(100) == [("b", "x")]

@@ -56,7 +56,7 @@ class DeferredReads(ReadBlocks):
         self.known_keys = known_keys
 
     @cached_property
-    def blocks(self) -> tuple[ReadBlock, ...]:  # type: ignore[override]
+    def blocks(self) -> tuple[ReadBlock, ...]:
         return tuple(list_blocks(self._list_reads()))
 
     def __bool__(self) -> bool:

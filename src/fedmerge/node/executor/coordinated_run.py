@@ -32,7 +32,7 @@ from fedmerge.node.executor.scheduler import Scheduler, TaskInfo
 from fedmerge.node.executor.speculation import is_refuted
 from fedmerge.node.executor.timeline import Timeline
 from fedmerge.node.executor.worker import Worker
-from fedmerge.node.executor.worker_run import ResultUnavailableError
+from fedmerge.node.executor.worker_run import ResultUnavailableError, is_light_task
 from fedmerge.storage.records import StoredObject
 
 logger = logging.getLogger(__name__)
@@ -105,6 +105,7 @@ def _describe_tasks(catalog: InputCatalog, graph: TaskGraph) -> dict[str, TaskIn
             task.condition_key,
             task.has_sparse_reads,
             _TaskChunks(catalog, task, include_unlikely=True) if task.unlikely_reads else (),
+            is_light_task(task),
         )
         for key, task in graph.tasks.items()
     }

@@ -12,10 +12,12 @@ from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, filterfalse
 from typing import Any
 
 from fedmerge.node.executor.chunk_locations import Chunk, ChunkLocations
+from fedmerge.node.executor.speeds import WorkerSpeeds
+from fedmerge.node.executor.timeline import get_phase_name
 
 MAX_INLINE_BYTES = 512 * 2**10
 
@@ -40,6 +42,7 @@ class TaskInfo:
     If the dependency ``condition_key`` has an empty result, so has the task, and it is not dispatched.
     With ``has_sparse_reads``, running the task does not bring its ``chunks`` to the worker.
     ``unlikely_chunks`` are further ones that it may read. They must exist, but do not decide its location.
+    A task with ``is_light`` only selects or stacks results, and needs no slot of its worker.
     """
 
     dependencies: tuple[str, ...]
@@ -49,6 +52,7 @@ class TaskInfo:
     condition_key: str | None = None
     has_sparse_reads: bool = False
     unlikely_chunks: Iterable[Chunk] = ()
+    is_light: bool = False
 
 
 @dataclass
@@ -56,6 +60,7 @@ class _Worker:
     thread_count: int
     queue: list[tuple[float, str]] = field(default_factory=list)  # May hold tasks that are no longer ready.
     running: set[str] = field(default_factory=set)
+    light_keys: set[str] = field(default_factory=set)  # These run too, but are not in ``running``.
     running_seconds: float = 0.0
     backlog_seconds: float = 0.0
     transfer_seconds: dict[str, float] = field(default_factory=dict)  # Per running long or hedged task.
@@ -110,6 +115,7 @@ class Scheduler:
         self._result_sizes: dict[str, int] = {}
         self._start_times: defaultdict[str, dict[str, float]] = defaultdict(dict)
         self._estimated_seconds = self._measured_seconds = 1.0
+        self._speeds = WorkerSpeeds()
         self._plan_pending_tasks()
 
     @property
@@ -162,6 +168,12 @@ class Scheduler:
     def assign_tasks(self, now: float) -> list[tuple[str, str]]:
         """Return (worker, task key) pairs to start."""
         assignments = []
+        light_keys, self._light_queue = self._light_queue, []
+        for key in filter(self._ready.__contains__, light_keys):
+            runner = min(self._list_nearest_workers(key), key=self._rank_for_light_task)
+            self._remove_ready(key)
+            self._start_task(runner, key, now)
+            assignments.append((runner, key))
         has_assigned = True
         while has_assigned and self._ready:  # One task per worker and pass spreads tasks with several queues.
             has_assigned = False
@@ -177,13 +189,15 @@ class Scheduler:
                     has_assigned = True
         return assignments
 
+    def _rank_for_light_task(self, name: str) -> tuple[bool, int]:
+        worker = self._workers[name]
+        return self._speeds.is_slow(name), len(worker.running) + len(worker.light_keys)
+
     def hedge_tasks(self, now: float) -> list[tuple[str, str]]:
         """Return (worker, task key) pairs that start overdue tasks on idle workers.
 
-        While chunks arrive, tasks are slow because the links are full, and a duplicate would add to that.
+        While chunks arrive, tasks are slow because the links are full, so no duplicate may fetch its input.
         """
-        if self._blocked_keys:
-            return []
         assignments = []
         for key, runner, start_time in self._list_overdue_tasks(now):
             transfer_seconds = self._estimate_transfer_seconds(key, is_alone=True)
@@ -198,10 +212,10 @@ class Scheduler:
                 name
                 for name, seconds in wait_seconds.items()
                 if transfer_seconds[name] < _MAX_OPTIONAL_TRANSFER_SECONDS
-                or _HEDGE_TRANSFER_MULTIPLE * seconds < stall_seconds
+                or (_HEDGE_TRANSFER_MULTIPLE * seconds < stall_seconds and not self._blocked_keys)
             ]
             if idle_names:
-                name = min(idle_names, key=transfer_seconds.__getitem__)
+                name = min(idle_names, key=lambda name: (self._speeds.is_slow(name), transfer_seconds[name]))
                 self._workers[name].transfer_seconds[key] = transfer_seconds[name]
                 self._remove_ready(key)
                 self._start_task(name, key, now)
@@ -216,7 +230,8 @@ class Scheduler:
         slowdown = max(1.0, self._measured_seconds / self._estimated_seconds)
 
         def is_overdue(name: str, key: str) -> bool:
-            expected_seconds = _HEDGE_AFTER_COST_MULTIPLE * slowdown * self._tasks[key].cost_seconds
+            multiple = 1 if self._speeds.is_slow(name) else _HEDGE_AFTER_COST_MULTIPLE
+            expected_seconds = multiple * slowdown * self._tasks[key].cost_seconds
             return now - self._start_times[key][name] >= _HEDGE_AFTER_SECONDS + expected_seconds
 
         started_tasks = [
@@ -236,7 +251,7 @@ class Scheduler:
         return started_tasks + [
             (key, names[0], stall_times[names[0]])
             for key, names in self._ready.items()
-            if stall_times.keys() >= set(names)
+            if names and stall_times.keys() >= set(names)
         ]
 
     def complete_task(
@@ -249,6 +264,7 @@ class Scheduler:
         worker, end_time = self._workers[name], self._start_times[key][name] + duration_seconds
         worker.last_completion_time = max(worker.last_completion_time, end_time)
         self._stop_task(name, key)
+        self._speeds.record_task(name, get_phase_name(key), self._tasks[key].cost_seconds, duration_seconds)
         is_inline = size is None or size <= MAX_INLINE_BYTES
         if key not in self._missing_counts:  # A hedged copy finished first.
             if key in self._holders:
@@ -314,7 +330,7 @@ class Scheduler:
         self._plan_pending_tasks()
 
     def remove_worker(self, name: str) -> None:
-        for key in list(self._workers[name].running):
+        for key in self._workers[name].running | self._workers[name].light_keys:
             self._stop_task(name, key)
         del self._workers[name]
         for key, holder in list(self._holders.items()):
@@ -329,6 +345,7 @@ class Scheduler:
         self._missing_counts: dict[str, int] = {}  # Per pending task, its unavailable dependencies.
         self._consumer_counts: Counter[str] = Counter()  # Per task, its pending dependents.
         self._ready: dict[str, list[str]] = {}  # Per ready task, the workers whose queues hold it.
+        self._light_queue: list[str] = []  # May hold tasks that are no longer ready.
         for worker in self._workers.values():
             worker.queue, worker.backlog_seconds = [], 0.0
         stack = [self._final_key]
@@ -360,6 +377,10 @@ class Scheduler:
             if chunk.identity in self._blocked_keys:
                 self._blocked_keys[chunk.identity].add(key)
                 return
+        if task.is_light:
+            self._ready[key] = []
+            self._light_queue.append(key)
+            return
         names = self._ready[key] = self._list_nearest_workers(key)
         for name in names:
             heapq.heappush(self._workers[name].queue, (-task.priority, key))
@@ -378,17 +399,24 @@ class Scheduler:
             self._workers[name].backlog_seconds -= self._tasks[key].cost_seconds / len(names)
 
     def _choose_runner(self, name: str, key: str) -> str:
-        """Give a long task that ``name`` found in its queue to the worker that would finish it first."""
+        """Give a long task that ``name`` found in its queue to the worker that would finish it first.
+
+        A slow worker passes a short one to an idle worker that also has its input.
+        """
         cost_seconds = self._tasks[key].cost_seconds
-        if cost_seconds < _LONG_TASK_SECONDS or name not in self._ready[key]:
+        if name not in self._ready[key]:
             return name
+        if cost_seconds < _LONG_TASK_SECONDS:
+            idle_names = (n for n in (name, *self._ready[key]) if n == name or self._workers[n].is_idle)
+            return next(filterfalse(self._speeds.is_slow, idle_names), name)
         transfer_seconds = self._estimate_transfer_seconds(key)
 
         def estimate_end_seconds(candidate: str) -> float:
             worker, queuers = self._workers[candidate], self._ready[key]
             queued_seconds = cost_seconds / len(queuers) if candidate in queuers else 0
             added_seconds = (cost_seconds - queued_seconds) / worker.thread_count
-            return worker.load_seconds + added_seconds + transfer_seconds[candidate]
+            factor = self._speeds.get_factor(candidate)
+            return factor * (worker.load_seconds + added_seconds) + transfer_seconds[candidate]
 
         limit = transfer_seconds[name] + self._get_transfer_limit(key)
         names = (
@@ -437,8 +465,11 @@ class Scheduler:
 
     def _start_task(self, name: str, key: str, now: float) -> None:
         task, worker = self._tasks[key], self._workers[name]
-        worker.running.add(key)
-        worker.running_seconds += max(_MIN_TASK_SECONDS, task.cost_seconds)
+        if task.is_light:
+            worker.light_keys.add(key)
+        else:
+            worker.running.add(key)
+            worker.running_seconds += max(_MIN_TASK_SECONDS, task.cost_seconds)
         self._start_times[key][name] = now
         if not task.has_sparse_reads:
             self._locations.open_group(self._locations.get_group(key, task.chunks), name)
@@ -448,9 +479,12 @@ class Scheduler:
 
     def _stop_task(self, name: str, key: str) -> None:
         worker = self._workers[name]
-        worker.running.remove(key)
+        if self._tasks[key].is_light:
+            worker.light_keys.remove(key)
+        else:
+            worker.running.remove(key)
+            worker.running_seconds -= max(_MIN_TASK_SECONDS, self._tasks[key].cost_seconds)
         worker.transfer_seconds.pop(key, None)
-        worker.running_seconds -= max(_MIN_TASK_SECONDS, self._tasks[key].cost_seconds)
         del self._start_times[key][name]
         if not self._start_times[key]:
             del self._start_times[key]

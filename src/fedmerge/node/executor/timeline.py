@@ -9,6 +9,12 @@ from dataclasses import dataclass
 _MAX_PATH_LENGTH = 60
 
 
+def get_phase_name(key: str) -> str:
+    """Return the leading word of a task's key."""
+    words = re.sub(r"^(speculative|repeated)/", r"\1 ", key).replace("align/", "")
+    return re.split(r"[^a-z ]", words, maxsplit=1)[0]
+
+
 @dataclass
 class _Phase:
     start_seconds: float
@@ -18,7 +24,7 @@ class _Phase:
 
 
 class Timeline:
-    """Groups tasks into phases by the leading word of their keys. Times count from its creation."""
+    """Groups tasks into phases. Times count from its creation."""
 
     def __init__(self) -> None:
         self._start_time = time.monotonic()
@@ -50,9 +56,7 @@ class Timeline:
 
     def record_task(self, node_name: str, key: str, seconds: float) -> None:
         end_seconds = time.monotonic() - self._start_time
-        name = re.split(
-            r"[^a-z ]", re.sub(r"^(speculative|repeated)/", r"\1 ", key).replace("align/", ""), maxsplit=1
-        )[0]
+        name = get_phase_name(key)
         phase = self._phases.setdefault(name, _Phase(end_seconds))
         phase.start_seconds = min(phase.start_seconds, end_seconds - seconds)
         phase.end_seconds = end_seconds

@@ -33,6 +33,8 @@ from fedmerge.storage.service import StorageService
 
 logger = logging.getLogger(__name__)
 
+_LIGHT_THREAD_COUNT = 4  # Some may wait for a fetch.
+
 
 class ResultUnavailableError(UnavailableError):
     def __init__(self, holder: str, key: str, cause: object) -> None:
@@ -71,6 +73,11 @@ def _build_graph(document: str) -> tuple[InputCatalog, TaskGraph]:
         gc.enable()
 
 
+def is_light_task(task: Task) -> bool:
+    """Such a task only selects or stacks results, so it never waits behind others."""
+    return not (task.cost_seconds or task.memory_bytes or task.reads)
+
+
 def _describe_completion(key: str, result: Arrays, seconds: float) -> messages.TaskCompleted:
     size = sum(array.nbytes for array in result.values()) if result else None
     table = channel.describe_arrays(result) if (size or 0) > MAX_INLINE_BYTES else ()
@@ -90,6 +97,7 @@ class WorkerRun:
         self._processes = ProcessPool(resources.fork_server, resources.thread_count)
         # The extra task computes while another waits for the network.
         self._threads = ThreadPoolExecutor(resources.thread_count + 1, "merge")
+        self._light_threads = ThreadPoolExecutor(_LIGHT_THREAD_COUNT, "merge-light")
         self._job_transfer = self._threads.submit(self._processes.send_job, document)
         self._preparation = asyncio.create_task(self._prepare_run(document, memory_bytes))
         self._cleanup = ExitStack()
@@ -144,6 +152,7 @@ class WorkerRun:
 
     def close(self) -> None:
         def close_pools() -> None:
+            self._light_threads.shutdown(wait=False, cancel_futures=True)
             self._threads.shutdown(cancel_futures=True)
             self._processes.close()
 
@@ -207,10 +216,12 @@ class WorkerRun:
         if task.prefetches_results:
             self._start_fetches(holders)
         try:
-            async with self._resources.task_memory.reserve_bytes(self._run_id, memory_bytes):
-                result, seconds = await asyncio.wrap_future(
-                    self._threads.submit(self._compute_result, task, holders)
-                )
+            compute_result = partial(self._compute_result, task, holders)
+            if is_light_task(task):
+                result, seconds = await asyncio.wrap_future(self._light_threads.submit(compute_result))
+            else:
+                async with self._resources.task_memory.reserve_bytes(self._run_id, memory_bytes):
+                    result, seconds = await asyncio.wrap_future(self._threads.submit(compute_result))
         except MemoryError:
             message = f"Task {task.key} ran out of memory."
             report = messages.TaskFailed(task.key, None, message, "insufficient_memory")
