@@ -116,6 +116,7 @@ class Scheduler:
         self._start_times: defaultdict[str, dict[str, float]] = defaultdict(dict)
         self._estimated_seconds = self._measured_seconds = 1.0
         self._speeds = WorkerSpeeds()
+        self._light_queue: list[str] = []  # May hold tasks that are no longer ready.
         self._plan_pending_tasks()
 
     @property
@@ -345,7 +346,7 @@ class Scheduler:
         self._missing_counts: dict[str, int] = {}  # Per pending task, its unavailable dependencies.
         self._consumer_counts: Counter[str] = Counter()  # Per task, its pending dependents.
         self._ready: dict[str, list[str]] = {}  # Per ready task, the workers whose queues hold it.
-        self._light_queue: list[str] = []  # May hold tasks that are no longer ready.
+        self._light_queue.clear()
         for worker in self._workers.values():
             worker.queue, worker.backlog_seconds = [], 0.0
         stack = [self._final_key]
