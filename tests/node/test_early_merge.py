@@ -114,3 +114,16 @@ def test_early_merge_survives_a_restarted_worker_and_a_killed_coordinator(start_
     cluster.kill(federation.operator.get_cluster_status().coordinator)
     federation.members["c"].upload(early_round.updates["c"])
     early_round.check_version()
+
+
+def test_merge_starts_before_any_upload_of_a_burst_is_accepted(module_cluster, tmp_path):
+    write_model_file(tmp_path / "initial", BASE_MODEL)
+    federation = Federation(module_cluster, tmp_path, spec=SPEC, initial_model=tmp_path / "initial")
+    updates = {name: create_member_update(seed) for seed, name in enumerate("abc")}
+    for name, update in updates.items():
+        assert federation.start_upload(name, update).status < 300
+    entry = f"of {federation.name} is merged while 3 uploads arrive"
+    wait_until(lambda: entry in read_logs(module_cluster), "the early merge to start")
+    receipts = [federation.members[name].upload(update) for name, update in updates.items()]
+    version = federation.members["a"].wait_for_version(receipts[0], DEFAULT_TIMEOUT_SECONDS)
+    assert version.model_digest == merge_updates(SPEC, updates.values(), base_model=BASE_MODEL).model_digest

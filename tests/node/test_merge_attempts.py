@@ -7,10 +7,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedmerge.errors import ConflictError
+from fedmerge.errors import ConflictError, NotFoundError
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
 from fedmerge.node import capacity
 from fedmerge.node.coordinator.attempts import _update_interruptions, record_attempt
+from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import MergeAttempts
 from fedmerge.rounds.repository import Repository
 from tests.support.federations import start_federation
@@ -102,3 +103,15 @@ async def test_process_that_two_attempts_listed_counts_as_one_crash():
     assert [item.time for item in attempts.interruptions] == [1.0]
     attempts = _update_interruptions(attempts.model_copy(update={"process_ids": ("b", "c")}), {"c"}, 3.0)
     assert [item.process_ids for item in attempts.interruptions] == [("a",), ("b",)]
+
+
+async def test_attempt_whose_preparation_fails_is_withdrawn(start_cluster, tmp_path, monkeypatch):
+    async def fail_preparation():
+        raise NotFoundError("object_not_found", "An input is not recorded.")
+
+    async with open_node_after_failures(start_cluster, tmp_path, monkeypatch, 0) as (node, names):
+        with pytest.raises(NotFoundError):
+            async with record_attempt(node, names[0], "seal", None, None, preparation=fail_preparation()):
+                pytest.fail("The merge has started.")
+        attempts = await node.repository.read_record(FederationKeys(names[0]).get_attempts_key("seal"))
+    assert attempts == MergeAttempts()
