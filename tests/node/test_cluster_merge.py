@@ -31,7 +31,7 @@ def test_workers_store_the_chunks_of_a_large_model(start_cluster, tmp_path):
     path = federation.operator.download_model(version, tmp_path / "model")
     assert all(np.array_equal(array, updates[0].tensors[name]) for name, array in read_model(path).items())
     logs = "".join(node.log_path.read_text() for node in cluster.nodes.values())
-    assert "in 3 chunks, 2 of them by delegation" in logs
+    assert "in 3 chunks, 3 of them by delegation" in logs
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

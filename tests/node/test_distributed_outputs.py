@@ -115,7 +115,7 @@ async def test_files_of_random_graphs_equal_those_of_a_local_merge(cluster, monk
         await merge_and_check(cluster, monkeypatch, equivalence.create_random_graph(seed))
 
 
-async def test_coordinator_fetches_no_result_and_assembles_at_most_half_of_the_chunks(cluster, monkeypatch):
+async def test_coordinator_fetches_no_result_and_the_workers_share_the_chunks(cluster, monkeypatch):
     assemblers = []
 
     async def record_assembly(name, command):
@@ -127,7 +127,7 @@ async def test_coordinator_fetches_no_result_and_assembles_at_most_half_of_the_c
     result, files = await merge_and_check(cluster, monkeypatch, create_large_graph())
     assert has_remote_arrays(result)
     assert sum(len(file.stored_object.chunks) for file in files.values()) == 4
-    assert len(assemblers) >= 2
+    assert len(assemblers) == 4 and max(map(assemblers.count, assemblers)) <= 2
 
 
 @pytest.mark.parametrize("command_type", ["read", "assemble", "hash", "store"])

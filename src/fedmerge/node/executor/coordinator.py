@@ -194,7 +194,6 @@ class ClusterExecutor:
             described = await asyncio.to_thread(create_merge_result, graph, results)
             writer = outputs.DistributedWriter(
                 run.run_id,
-                self._node_name,
                 run.worker_names,
                 self._storage,
                 self._worker.output_chunks,

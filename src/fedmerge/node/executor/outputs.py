@@ -67,7 +67,7 @@ async def _store_file(storage: StorageService, kind: FileKind, arrays: Arrays) -
 
 @dataclass
 class _Chunk:
-    """``assembler`` is the node that has its bytes. On the coordinator, they are in ``payload``."""
+    """``assembler`` is the worker with its bytes. After a takeover it is empty, and ``payload`` is set."""
 
     key: str
     sources: list[ByteSource]
@@ -109,7 +109,6 @@ class DistributedWriter:
     """
 
     run_id: str
-    node_name: str
     worker_names: Set[str]
     storage: StorageService
     output_chunks: OutputChunks
@@ -165,20 +164,19 @@ class DistributedWriter:
                 local_sizes[item.holder] += item.stop - item.start
         names = [name for name in self.storage.list_file_targets(position) if name in self.worker_names]
         name = min(
-            names or [self.node_name],
+            names or self.worker_names,
             key=lambda name: (self.is_overloaded(name), self._chunk_counts[name], -local_sizes[name]),
         )
         self._chunk_counts[name] += 1
         return name
 
     async def _assemble_chunk(self, chunk: _Chunk) -> ChunkDescriptor:
-        if chunk.assembler != self.node_name:
-            async with self._assembly_slots[chunk.assembler]:
-                self._check_holders(chunk)
-                command, inline = await _create_assembly(chunk)
-                if reply := await self._send_command(chunk, command, messages.ChunkAssembled, inline):
-                    chunk.descriptor = reply.chunk
-                    return reply.chunk
+        async with self._assembly_slots[chunk.assembler]:
+            self._check_holders(chunk)
+            command, inline = await _create_assembly(chunk)
+            if reply := await self._send_command(chunk, command, messages.ChunkAssembled, inline):
+                chunk.descriptor = reply.chunk
+                return reply.chunk
         await self._take_over_chunk(chunk)
         assert chunk.descriptor is not None
         return chunk.descriptor
@@ -206,7 +204,7 @@ class DistributedWriter:
     ) -> _Reply | None:
         """Return None if this node has to do the work."""
         name = chunk.assembler
-        if name == self.node_name or name in self._silent_names or name not in self.worker_names:
+        if name in self._silent_names or name not in self.worker_names:
             return None
         try:
             async with asyncio.timeout(_COMMAND_TIMEOUT_SECONDS) as timeout:
@@ -230,7 +228,7 @@ class DistributedWriter:
         """Return the chunk's bytes, which must equal those that an earlier assembler described."""
         async with chunk.lock:
             if not chunk.payload:
-                async with self._assembly_slots[self.node_name]:
+                async with self._assembly_slots[""]:
                     self._check_holders(chunk)
                     assembly = await _create_assembly(chunk)
                     payload = await self.output_chunks.assemble_payload(self.run_id, *assembly)
@@ -238,7 +236,7 @@ class DistributedWriter:
                 descriptor = await asyncio.to_thread(describe_payload, payload)
                 if chunk.descriptor not in (None, descriptor):
                     raise CorruptResultError
-                chunk.assembler, chunk.descriptor, chunk.payload = self.node_name, descriptor, payload
+                chunk.assembler, chunk.descriptor, chunk.payload = "", descriptor, payload
         return chunk.payload
 
     def _check_holders(self, chunk: _Chunk) -> None:
