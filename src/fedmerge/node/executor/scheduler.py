@@ -168,13 +168,7 @@ class Scheduler:
 
     def assign_tasks(self, now: float) -> list[tuple[str, str]]:
         """Return (worker, task key) pairs to start."""
-        assignments = []
-        light_keys, self._light_queue = self._light_queue, []
-        for key in filter(self._ready.__contains__, light_keys):
-            runner = min(self._list_nearest_workers(key), key=self._rank_for_light_task)
-            self._remove_ready(key)
-            self._start_task(runner, key, now)
-            assignments.append((runner, key))
+        assignments = self._assign_light_tasks(now)
         has_assigned = True
         while has_assigned and self._ready:  # One task per worker and pass spreads tasks with several queues.
             has_assigned = False
@@ -188,6 +182,16 @@ class Scheduler:
                     self._start_task(runner, key, now)
                     assignments.append((runner, key))
                     has_assigned = True
+        return assignments
+
+    def _assign_light_tasks(self, now: float) -> list[tuple[str, str]]:
+        assignments = []
+        light_keys, self._light_queue = self._light_queue, []
+        for key in filter(self._ready.__contains__, light_keys):
+            runner = min(self._list_nearest_workers(key), key=self._rank_for_light_task)
+            self._remove_ready(key)
+            self._start_task(runner, key, now)
+            assignments.append((runner, key))
         return assignments
 
     def _rank_for_light_task(self, name: str) -> tuple[bool, int]:
