@@ -30,3 +30,19 @@ def test_a_flipped_bit_is_detected_in_every_extent_that_contains_it(size):
 def test_parts_have_the_checksums_of_their_concatenation(sizes):
     parts = [random.Random(size).randbytes(size) for size in sizes]
     assert SegmentChecksums(*map(memoryview, parts)) == SegmentChecksums(memoryview(b"".join(parts)))
+
+
+@pytest.mark.parametrize("size", [2**20, 3 * 2**20 + 5])
+def test_file_matches_only_if_it_starts_with_every_byte_of_the_payload(tmp_path, size):
+    payload = random.Random(size).randbytes(size)
+    checksums = SegmentChecksums(memoryview(payload))
+
+    def match_content(content):
+        (tmp_path / "file").write_bytes(content)
+        with (tmp_path / "file").open("rb") as file:
+            return checksums.match_file(file.fileno())
+
+    assert match_content(payload + b"trailer")
+    assert not match_content(payload[:-1])
+    for index in (0, size // 2, size - 1):
+        assert not match_content(payload[:index] + bytes([payload[index] ^ 1]) + payload[index + 1 :])

@@ -4,6 +4,7 @@ Compute the checksums first and the digest second. A change at any time then fai
 later comparison of the checksums.
 """
 
+import os
 from array import array
 from collections.abc import Callable
 
@@ -11,6 +12,7 @@ import google_crc32c
 import numpy as np
 
 SEGMENT_BYTES = 2**18
+_READ_BYTES = 2**20  # A copy of a whole chunk would leave the CPU's cache, and cost a page fault per 4 KiB.
 
 
 class SegmentChecksums:
@@ -26,6 +28,15 @@ class SegmentChecksums:
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, SegmentChecksums) and self._values == other._values
+
+    def match_file(self, descriptor: int) -> bool:
+        """Return whether the file starts with the payload."""
+
+        def read_copy(offset: int, size: int) -> memoryview:
+            return memoryview(os.pread(descriptor, size, offset))
+
+        parts = (slice(start, start + _READ_BYTES) for start in range(0, self._size, _READ_BYTES))
+        return all(self.read_verified(read_copy, part) is not None for part in parts)
 
     def read_verified(self, read_copy: Callable[[int, int], memoryview], part: slice) -> memoryview | None:
         """Return a copy of the bytes ``part`` of the payload, or None if their segments have changed.

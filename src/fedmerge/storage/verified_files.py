@@ -119,11 +119,12 @@ class VerifiedFiles:
     def verify_file(self, file: OpenReplica, must_hash: bool = False) -> SegmentChecksums:
         """Return the checksums of an intact file, and raise ``OSError`` for a corrupt one."""
         chunk = file.header.chunk
-        payload = memoryview(os.pread(file.descriptor, chunk.size, 0))  # A second read could differ.
-        checksums = SegmentChecksums(payload)
-        is_known = self._checksums.get(file.name) == (chunk.digest, checksums)
-        if (must_hash or not is_known) and describe_chunk(payload, chunk.block_sizes).digest != chunk.digest:
-            raise OSError(errno.EBADMSG, "its digest differs")
+        digest, checksums = self._checksums.get(file.name, (None, None))
+        if must_hash or digest != chunk.digest or not checksums or not checksums.match_file(file.descriptor):
+            payload = memoryview(os.pread(file.descriptor, chunk.size, 0))  # A second read could differ.
+            checksums = SegmentChecksums(payload)
+            if describe_chunk(payload, chunk.block_sizes).digest != chunk.digest:
+                raise OSError(errno.EBADMSG, "its digest differs")
         if chunk.size >= MIN_MAPPED_BYTES:
             self._checksums[file.name] = (chunk.digest, checksums)
         self._unmovable_names.discard(file.name)
