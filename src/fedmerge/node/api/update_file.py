@@ -1,5 +1,6 @@
 """Reads the stored chunks of an upload as tensors, or as the file that ``Update.save`` would write."""
 
+import hashlib
 import json
 from collections.abc import AsyncIterator
 
@@ -7,9 +8,12 @@ import numpy as np
 
 from fedmerge.formats.digest import BLOCK_BYTES
 from fedmerge.formats.dtypes import NUMPY_DTYPES, Array
+from fedmerge.formats.layout import Block
 from fedmerge.formats.tensor_file import serialize_tensors
 from fedmerge.formats.update import build_update_metadata
+from fedmerge.storage.range_reads import ChunkRanges
 from fedmerge.storage.records import StoredObject
+from fedmerge.storage.replica_file import MIN_MAPPED_BYTES
 from fedmerge.storage.service import StorageService
 from fedmerge.storage.upload_plan import UploadPlan
 
@@ -17,13 +21,23 @@ from fedmerge.storage.upload_plan import UploadPlan
 async def read_tensor(
     plan: UploadPlan, stored_object: StoredObject, storage: StorageService, key: str
 ) -> Array:
+    entry = plan.descriptor.tensors_by_key[key]
+
+    async def read_block(index: int, block: Block) -> memoryview:
+        """Fetch only the block of a large chunk, unless its holder fails or returns other bytes."""
+        if stored_object.chunks[index].size >= MIN_MAPPED_BYTES:
+            ranges = ChunkRanges(stored_object, index, [(block.offset, block.size)])
+            (data,) = await storage.read_unverified_ranges([ranges])
+            if data and hashlib.sha256(data).hexdigest() == entry.block_digests[block.block_index]:
+                return data
+        return (await storage.open_chunk(stored_object, index))[block.offset : block.offset + block.size]
+
     pieces = [
-        (await storage.open_chunk(stored_object, index))[block.offset : block.offset + block.size]
+        await read_block(index, block)
         for index, layout in enumerate(plan.layouts)
         for block in layout.blocks
         if block.key == key
     ]
-    entry = plan.descriptor.tensors_by_key[key]
     content = pieces[0] if len(pieces) == 1 else b"".join(pieces)
     return np.frombuffer(content, NUMPY_DTYPES[entry.dtype]).reshape(entry.shape)
 
