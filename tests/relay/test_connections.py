@@ -7,6 +7,7 @@ import signal
 import ssl
 from contextlib import AsyncExitStack, suppress
 
+import numpy as np
 import psutil
 import pytest
 from aiohttp import web
@@ -18,6 +19,7 @@ from fedmerge.errors import UnavailableError
 from fedmerge.membership.peers import PeerClient, PeerUnreachableError, encode_peer_errors
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.tls import get_peer_identity
+from fedmerge.node.executor import channel, messages
 from fedmerge.node.listener import limit_send_stall, serve_application
 from fedmerge.relay import pool, transport
 from fedmerge.relay.bodies import BulkPayload, HttpBody
@@ -52,7 +54,9 @@ class Node:
         stack.push_async_callback(self.peers.close)
         application = web.Application(middlewares=[encode_peer_errors])
         application.router.add_post("/echo", self._echo_body)
+        application.router.add_get("/half", self._send_half)
         application.router.add_get("/endless", self._send_endlessly)
+        application.router.add_post("/message", self._echo_message)
         self.address, context = (LOOPBACK_ADDRESS, ports.port), self.relays.contexts["peer_server"]
         await stack.enter_async_context(
             serve_application(application, *self.address, context, relays=self.relays)
@@ -86,6 +90,16 @@ class Node:
             raise
         self.outcomes.put_nowait(hashlib.sha256(payload).digest())
         return web.Response(body=payload)
+
+    async def _echo_message(self, request):
+        return await channel.send_message(request, *await channel.read_message(HttpBody(request)))
+
+    async def _send_half(self, request):
+        response = web.StreamResponse(headers={"Content-Length": str(2 * len(PAYLOAD))})
+        await response.prepare(request)
+        await response.write(PAYLOAD)
+        await self.may_read.wait()
+        return response
 
     async def _send_endlessly(self, request):
         await (response := web.StreamResponse()).prepare(request)
@@ -141,6 +155,7 @@ async def test_bodies_of_any_size_share_one_connection(node, monkeypatch, thread
 
 
 async def test_event_loop_reads_only_the_start_of_a_large_body(node, monkeypatch):
+    monkeypatch.setattr(transport, "_CALL_TIMEOUT", bytes(len(transport._CALL_TIMEOUT)))  # No timeout.
     deliver_bytes, read_sizes = RelayedTransport._deliver_bytes, []
 
     def record_read(self):
@@ -167,6 +182,25 @@ async def test_stalled_body_fails_its_read(node):
     writer.write(PAYLOAD[: 2**20])
     assert (await node.outcomes.get()).code == "stream_stalled"
     writer.transport.abort()
+
+
+async def test_stalled_response_fails_after_the_read_timeout(node):
+    node.may_read.clear()
+    options = {"read_timeout_seconds": 1, "is_transfer": True}
+    with pytest.raises(UnavailableError, match="stalled"):
+        async with node.peers.request(node.record, "GET", "/half", **options) as response:
+            await StreamScheduler(3600).read_payload(HttpBody(response), 2 * len(PAYLOAD), "The response")
+    node.may_read.set()
+
+
+async def test_message_keeps_its_large_and_small_arrays(node):
+    sizes = (3, 2**20 + 1, 0, 2**15, 5, 2**19)
+    arrays = {str(index): np.arange(size, dtype=np.int32) + index for index, size in enumerate(sizes)}
+    data = BulkPayload([*map(memoryview, channel.encode_message(messages.TaskResult("key"), arrays))])
+    async with node.peers.request(node.record, "POST", "/message", data=data) as response:
+        message, received = await channel.read_message(HttpBody(response))
+    assert message == messages.TaskResult("key")
+    np.testing.assert_equal(received, arrays)
 
 
 async def test_lost_client_fails_the_read_of_its_body(node):

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
+from typing import Protocol
 
 from aiohttp import ClientResponse, Payload, web
 from aiohttp.abc import AbstractStreamWriter
@@ -10,6 +11,20 @@ from aiohttp.http import StreamWriter
 from fedmerge.relay.transport import MIN_THREADED_BYTES, RelayedTransport
 
 _PLACEHOLDER = bytes(2**20)
+
+
+class ByteStream(Protocol):
+    async def read(self, n: int, /) -> bytes:
+        """Return up to ``n`` bytes, and no bytes at the end of the stream."""
+
+
+async def read_into(stream: ByteStream, buffer: memoryview, max_copied_bytes: int) -> int:
+    """Fill the start of ``buffer``, and return the byte count, which is 0 at the end of the stream."""
+    if isinstance(stream, HttpBody) and (byte_count := await stream.receive_directly(buffer)):
+        return byte_count
+    piece = await stream.read(min(len(buffer), max_copied_bytes))
+    buffer[: len(piece)] = piece
+    return len(piece)
 
 
 class HttpBody:
@@ -28,6 +43,9 @@ class HttpBody:
 
     async def read(self, n: int, /) -> bytes:
         return await self._content.read(n)
+
+    async def readexactly(self, n: int, /) -> bytes:
+        return await self._content.readexactly(n)
 
     async def receive_directly(self, buffer: memoryview) -> int:
         """Fill the start of ``buffer``, and return the byte count. After 0, the caller uses ``read``.
@@ -51,13 +69,20 @@ class HttpBody:
         return byte_count
 
 
+async def _iterate_buffers(*buffers: memoryview) -> AsyncIterator[memoryview]:
+    for buffer in buffers:
+        yield buffer
+
+
 class BulkPayload(Payload):
     """A request's body. ``iterate_pieces`` splits ``buffers`` if the event loop has to encrypt them."""
 
     _autoclose = True
 
     def __init__(
-        self, buffers: Sequence[memoryview], iterate_pieces: Callable[..., AsyncIterator[memoryview]]
+        self,
+        buffers: Sequence[memoryview],
+        iterate_pieces: Callable[..., AsyncIterator[memoryview]] = _iterate_buffers,
     ) -> None:
         super().__init__(buffers)
         self._size = sum(map(len, buffers))

@@ -74,7 +74,6 @@ class RelayedTransport(asyncio.Transport):
         on_close: Callable[[], None],
     ) -> None:
         super().__init__(extra)
-        local.setblocking(True)
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
             local.setsockopt(socket.SOL_SOCKET, option, _CALL_TIMEOUT)
         self._local = local
@@ -85,7 +84,6 @@ class RelayedTransport(asyncio.Transport):
         self._unsent: deque[memoryview] = deque()
         self._unsent_byte_count = self.sent_byte_count = 0
         self._read_size = _MIN_READ_BYTES
-        self._direct_read: tuple[memoryview, asyncio.Future[int]] | None = None
         self._has_reader = self._has_writer = False  # Whether the event loop polls the socket.
         self._is_sending = self._is_receiving = False  # Whether a call is in progress.
         self._is_reading_paused = self._is_writing_paused = self._is_bypassed = False
@@ -141,30 +139,38 @@ class RelayedTransport(asyncio.Transport):
 
     @contextmanager
     def bypass_protocol(self) -> Iterator[None]:
-        """Within the block, only ``receive_into`` reads."""
+        """Within the block, only ``receive_into`` reads. An exception loses bytes, and so the connection."""
         self._is_bypassed = True
+        self._update_polling()
         try:
             yield
         except BaseException:
-            if self._direct_read is None or self._is_receiving:  # The protocol misses the bytes of that call.
-                self.abort()
+            self.abort()
             raise
         finally:
-            self._is_bypassed, self._direct_read = False, None
+            self._is_bypassed = False
             self._update_polling()
 
     async def receive_into(self, buffer: memoryview) -> int:
-        """Return the number of bytes, which is 0 only at the end of the connection."""
+        """Return the number of bytes that arrive within the call's timeout, which can be 0."""
         result: asyncio.Future[int] = self._loop.create_future()
-        self._direct_read = buffer, result
-        self._update_polling()
+
+        def finish_receive(byte_count: int | None) -> None:
+            self._is_receiving = False
+            self._release_socket()
+            if not result.cancelled():
+                result.set_result(byte_count or 0)
+
+        self._is_receiving = True
+        self._threads.start_call(
+            partial(self._local.recv_into, buffer, len(buffer)), len(buffer), finish_receive
+        )
         return await result
 
     def _update_polling(self) -> None:
-        has_consumer = self._direct_read is not None if self._is_bypassed else not self._is_reading_paused
-        must_read = has_consumer and not (self._is_closing or self._is_receiving)
+        must_read = self.is_reading() and not self._is_bypassed
         if must_read and not self._has_reader:
-            self._loop.add_reader(self._local.fileno(), self._start_receive)
+            self._loop.add_reader(self._local.fileno(), self._deliver_bytes)
         elif self._has_reader and not must_read:
             self._loop.remove_reader(self._local.fileno())
         must_write = bool(self._unsent) and not self._is_sending
@@ -172,17 +178,9 @@ class RelayedTransport(asyncio.Transport):
             self._loop.add_writer(self._local.fileno(), self._start_send)
         elif self._has_writer and not must_write:
             self._loop.remove_writer(self._local.fileno())
+        if must_read > self._has_reader or must_write > self._has_writer:
+            self._local.setblocking(True)  # libuv sets O_NONBLOCK on each descriptor that it starts to poll.
         self._has_reader, self._has_writer = must_read, must_write
-
-    def _start_receive(self) -> None:
-        if self._direct_read is None:
-            self._deliver_bytes()
-        elif not self._direct_read[1].cancelled():
-            buffer, _ = self._direct_read
-            self._is_receiving = True
-            call = partial(self._local.recv_into, buffer, len(buffer))
-            self._threads.start_call(call, len(buffer), self._finish_receive)
-            self._update_polling()
 
     def _deliver_bytes(self) -> None:
         try:
@@ -202,19 +200,6 @@ class RelayedTransport(asyncio.Transport):
         except Exception:
             self.abort()
             raise
-
-    def _finish_receive(self, byte_count: int | None) -> None:
-        self._is_receiving = False
-        if byte_count is not None:
-            self._complete_direct_read(byte_count)
-        self._update_polling()
-        self._release_socket()
-
-    def _complete_direct_read(self, byte_count: int) -> None:
-        if self._direct_read is not None:
-            (_, result), self._direct_read = self._direct_read, None
-            if not result.cancelled():
-                result.set_result(byte_count)
 
     def _start_send(self) -> None:
         self._is_sending = True
@@ -263,5 +248,4 @@ class RelayedTransport(asyncio.Transport):
 
     def _report_end(self) -> None:
         self._on_close()
-        self._complete_direct_read(0)
         self._protocol.connection_lost(None)

@@ -21,6 +21,7 @@ from fedmerge.formats.schema import Schema
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
+from fedmerge.relay.bodies import HttpBody
 from fedmerge.storage.archived_chunks import list_live_holders
 from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.records import ObjectId, StoredObject
@@ -125,7 +126,7 @@ class RangeReader:
                 async with self._peers.request(
                     node, "POST", _RANGES_PATH, data=body, is_transfer=True
                 ) as reply:
-                    data = await self._streams.read_payload(reply.content, offsets[-1], label)
+                    data = await self._streams.read_payload(HttpBody(reply), offsets[-1], label)
                 self._access.transferred_bytes["fetched"] += len(data)
         return [data[start:stop] for start, stop in pairwise(offsets)]
 

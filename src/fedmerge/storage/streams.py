@@ -2,21 +2,15 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from typing import Protocol
 
 import numpy as np
 
 from fedmerge.errors import InvalidInputError, UnavailableError
-from fedmerge.relay.bodies import HttpBody
+from fedmerge.relay.bodies import ByteStream, HttpBody, read_into
 
 # TLS encrypts a whole write on the event loop, so larger pieces would delay other requests.
 PIECE_BYTES = 512 * 1024
 _PIECES_PER_ITERATION = 8
-
-
-class ByteStream(Protocol):
-    async def read(self, n: int, /) -> bytes:
-        """Return up to ``n`` bytes, and no bytes at the end of the stream."""
 
 
 class StreamScheduler:
@@ -39,7 +33,7 @@ class StreamScheduler:
                 await self.wait_for_turn()
             try:
                 async with asyncio.timeout(self._stall_timeout_seconds):
-                    byte_count = await _read_into(stream, buffer[offset:])
+                    byte_count = await read_into(stream, buffer[offset:], PIECE_BYTES)
             except TimeoutError:
                 raise UnavailableError(
                     "stream_stalled",
@@ -62,11 +56,3 @@ class StreamScheduler:
     async def wait_for_turn(self) -> None:
         async with self._turns:
             await asyncio.sleep(0)
-
-
-async def _read_into(stream: ByteStream, buffer: memoryview) -> int:
-    if isinstance(stream, HttpBody) and (byte_count := await stream.receive_directly(buffer)):
-        return byte_count
-    piece = await stream.read(min(len(buffer), PIECE_BYTES))
-    buffer[: len(piece)] = piece
-    return len(piece)

@@ -9,6 +9,7 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.view import Membership
 from fedmerge.protocol.messages import MAX_SMALL_UPDATE_BYTES
+from fedmerge.relay.bodies import ByteStream
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.chunk_parts import PartCollector, list_part_sizes
 from fedmerge.storage.confirmation import ReplicaConfirmer
@@ -17,7 +18,7 @@ from fedmerge.storage.records import StoredObject
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.replica_file import Replica
 from fedmerge.storage.replication import Locations, Replicator
-from fedmerge.storage.streams import ByteStream, StreamScheduler
+from fedmerge.storage.streams import StreamScheduler
 from fedmerge.storage.targets import TargetSelector
 from fedmerge.storage.upload_plan import UploadPlan
 from fedmerge.storage.writer import ChunkWriter, WriteGoal

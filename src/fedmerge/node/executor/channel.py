@@ -3,15 +3,17 @@
 import asyncio
 import math
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import Self
 
 import numpy as np
-from aiohttp import StreamReader
+from aiohttp import StreamReader, web
 from pydantic import TypeAdapter
 
 from fedmerge.formats.tensor_file import get_array_bytes
 from fedmerge.merge.graph import Arrays
 from fedmerge.node.executor.messages import ArrayTable, Message
+from fedmerge.relay.bodies import HttpBody, read_into
 
 # Increment the number in a release that changes a task's key or result. Nodes with different task graphs then
 # refuse each other's channels, and a merge runs on the nodes of its coordinator's release.
@@ -44,7 +46,18 @@ def encode_message(message: Message, arrays: Arrays | None = None) -> Iterator[b
             yield data[start : start + _WRITE_BYTES]
 
 
-async def read_message(stream: StreamReader) -> tuple[Message, Arrays]:
+async def send_message(request: web.Request, message: Message, arrays: Arrays) -> web.StreamResponse:
+    """Answer with one message. Its declared length lets the peer receive the arrays without a copy."""
+    parts, response = list(encode_message(message, arrays)), web.StreamResponse()
+    response.content_length = sum(map(len, parts))
+    with suppress(ConnectionError):
+        await response.prepare(request)
+        for part in parts:
+            await response.write(part)
+    return response
+
+
+async def read_message(stream: StreamReader | HttpBody) -> tuple[Message, Arrays]:
     """Raise ``EOFError`` if the stream ends first."""
     length = int.from_bytes(await stream.readexactly(_LENGTH_BYTES), "little")
     message, table = _HEADER_ADAPTER.validate_json(await stream.readexactly(length))
@@ -53,11 +66,9 @@ async def read_message(stream: StreamReader) -> tuple[Message, Arrays]:
         array = np.empty(math.prod(shape), dtype)
         remaining = array.view(np.uint8).data
         while remaining:
-            data = await stream.read(min(len(remaining), _WRITE_BYTES))
-            if not data:
+            if not (byte_count := await read_into(stream, remaining, _WRITE_BYTES)):
                 raise EOFError(f"The stream ended within array {name!r}.")
-            remaining[: len(data)] = data
-            remaining = remaining[len(data) :]
+            remaining = remaining[byte_count:]
         arrays[name] = array.reshape(shape)
     return message, arrays
 

@@ -2,8 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 from aiohttp import web
@@ -20,6 +19,7 @@ from fedmerge.node.executor import channel, messages
 from fedmerge.node.executor.result_files import verify_arrays, verify_results
 from fedmerge.node.executor.resumable_hash import hash_segment
 from fedmerge.node.executor.worker_run import ResultUnavailableError, WorkerRun
+from fedmerge.relay.bodies import BulkPayload, HttpBody
 from fedmerge.storage.records import ChunkDescriptor
 from fedmerge.storage.replica_file import describe_chunk
 from fedmerge.storage.service import StorageService
@@ -70,25 +70,21 @@ class OutputChunks:
         read_timeout_seconds: float | None = None,
     ) -> tuple[messages.Message, Arrays]:
         """Return the reply of node ``name``, or raise a ``FedmergeError``."""
-
-        async def iterate_body() -> AsyncIterator[bytes | memoryview]:
-            for part in channel.encode_message(command, arrays):
-                yield part
-
         if name == self._membership.local_node.name:
             return await self._execute_command(run_id, command, arrays or {})
         if (node := self._membership.get_node(name)) is None or self._peers.transfers.is_slow(name):
             raise UnavailableError("merge_failed", f"Node {name} is unknown, or its link is slow.")
+        parts = [memoryview(part) for part in channel.encode_message(command, arrays)]
         try:
             async with self._peers.request(
                 node,
                 "POST",
                 channel.OUTPUT_PATH.format(run_id=run_id),
-                data=iterate_body() if arrays else b"".join(channel.encode_message(command)),
+                data=BulkPayload(parts) if arrays else b"".join(parts),
                 read_timeout_seconds=read_timeout_seconds,
                 is_transfer=True,
             ) as response:
-                return await channel.read_message(response.content)
+                return await channel.read_message(HttpBody(response))
         except EOFError as error:
             raise UnavailableError("merge_failed", f"The reply of node {name} is incomplete.") from error
 
@@ -120,16 +116,11 @@ class OutputChunks:
 
     async def _handle_command(self, request: web.Request) -> web.StreamResponse:
         try:
-            command, arrays = await channel.read_message(request.content)
+            command, arrays = await channel.read_message(HttpBody(request))
         except EOFError:
             raise web.HTTPBadRequest from None
         reply = await self._execute_command(request.match_info["run_id"], command, arrays)
-        response = web.StreamResponse()
-        with suppress(ConnectionError):
-            await response.prepare(request)
-            for data in channel.encode_message(*reply):
-                await response.write(data)
-        return response
+        return await channel.send_message(request, *reply)
 
     async def _execute_command(
         self, run_id: str, command: messages.Message, arrays: Arrays

@@ -20,6 +20,7 @@ from fedmerge.node.executor.output_chunks import OutputChunks
 from fedmerge.node.executor.process_pool import ForkServer
 from fedmerge.node.executor.result_files import ResultSpiller, verify_results
 from fedmerge.node.executor.worker_run import ResultUnavailableError, WorkerResources, WorkerRun
+from fedmerge.relay.bodies import HttpBody
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.service import StorageService
 
@@ -86,7 +87,7 @@ class Worker:
                 read_timeout_seconds=channel.READ_TIMEOUT_SECONDS,
                 is_transfer=True,
             ) as response:
-                return (await channel.read_message(response.content))[1]
+                return (await channel.read_message(HttpBody(response)))[1]
         except (FedmergeError, EOFError) as error:
             raise ResultUnavailableError(holder, key, error) from error
 
@@ -105,12 +106,7 @@ class Worker:
             raise web.HTTPNotFound
         key = request.query["key"]
         arrays = await self._read_local_result(request.match_info["run_id"], key)
-        response = web.StreamResponse()
-        with suppress(ConnectionError):
-            await response.prepare(request)
-            for data in channel.encode_message(messages.TaskResult(key), arrays):
-                await response.write(data)
-        return response
+        return await channel.send_message(request, messages.TaskResult(key), arrays)
 
     async def _handle_channel(self, request: web.Request) -> web.StreamResponse:
         """The end of the request's body ends the run. After a lost connection, it awaits a successor."""
