@@ -16,7 +16,6 @@ from fedmerge.node.executor.job import ChunkReference, Extent, TensorLocation
 from fedmerge.node.executor.task_context import OpenChunk, VerifyingContext
 from fedmerge.storage.checksums import SegmentChecksums
 from tests.storage.conftest import start_cluster  # noqa: F401 (a fixture)
-from tests.support.stripes import NO_STRIPES
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 
 
@@ -75,9 +74,7 @@ def test_task_never_sees_a_temporary_change_of_its_input(rows):
     mapped = expected.copy()
     chunk = OpenChunk(mapped.data.cast("B"), SegmentChecksums(mapped.data.cast("B")))
     location = TensorLocation(describe_array("tensor", expected), [Extent(0, 0, expected.nbytes)])
-    catalog = SimpleNamespace(
-        locations={0: {"tensor": location}}, get_chunk_size=lambda _: expected.nbytes, stripes=NO_STRIPES
-    )
+    catalog = SimpleNamespace(locations={0: {"tensor": location}}, get_chunk_size=lambda _: expected.nbytes)
     context = VerifyingContext(catalog, lambda _: chunk, None)
     earlier_read = context.read_tensor(0, "tensor", rows)
     mapped[701, 5] ^= 1

@@ -72,7 +72,9 @@ class StoredJob:
 
     def create_context(self, payloads):
         chunks = [OpenChunk(payload, SegmentChecksums(payload)) for payload in payloads]
-        return VerifyingContext(self.catalog, lambda chunk: chunks[chunk.chunk_index], None)
+        return VerifyingContext(
+            self.catalog, lambda chunk: chunks[chunk.chunk_index], None, set(range(INPUT_COUNT))
+        )
 
     async def assert_readable(self, node_name="node0"):
         context = self.create_context(await self.read_stripes(node_name))
@@ -180,6 +182,20 @@ async def test_stripes_are_read_around_a_stalled_holder(stored, monkeypatch):
 
 
 @pytest.mark.anyio
+async def test_late_holders_do_not_cause_reads_of_whole_chunks(stored, monkeypatch):
+    monkeypatch.setattr(range_reads, "_MIN_TIMEOUT_SECONDS", -1)
+    monkeypatch.setattr(range_reads, "_RETRY_TIMEOUT_SECONDS", 3600)
+    monkeypatch.delattr(ChunkReader, "open_chunk")
+    await stored.assert_readable()
+
+
+@pytest.mark.anyio
+async def test_task_that_reads_all_layers_of_one_input_uses_its_chunk(stored):
+    reads = [TensorReference(2, key) for key in stored.catalog.locations[2]]
+    assert list_task_chunks(stored.catalog, Task("task", dict, reads)) == [(2, 0)]
+
+
+@pytest.mark.anyio
 async def test_task_never_sees_a_change_of_a_stripe_file(stored):
     payloads = [memoryview(bytearray(payload)) for payload in await stored.read_stripes()]
     context, key = stored.create_context(payloads), "weight/layers.0.weight"
@@ -207,7 +223,7 @@ async def test_holder_refuses_ranges_beyond_the_size_of_a_chunk(stored):
     node, record = stored.cluster.nodes["node0"], stored.catalog.objects[0]
     chunk = range_reads.ChunkRanges(record, 0, [(0, 2**24), (0, 1)])
     with pytest.raises(InvalidInputError, match="expected at most"):
-        await node.storage._range_reader._send_request(node.membership.get_node("node1"), [chunk])
+        await node.storage._range_reader._send_request(node.membership.get_node("node1"), [chunk], 3600)
 
 
 def test_nodes_get_whole_layers_and_about_equal_bytes():
@@ -232,6 +248,10 @@ def test_cluster_merges_striped_inputs_like_one_machine(shared_cluster, tmp_path
     for seed in range(count):
         noise = create_random_update(spec, seed, "kronecker").tensors
         weights = {f"weight/{name}": base.tensors[name] + np.float32(0.02) * noise[name] for name in noise}
+        if seed == 2:  # Its alignment has tasks that read single inputs.
+            weights["weight/layers.1.weight"] = weights["weight/layers.1.weight"][::-1].copy()
+            weights["weight/layers.1.bias"] = weights["weight/layers.1.bias"][::-1].copy()
+            weights["weight/layers.2.weight"] = weights["weight/layers.2.weight"][:, ::-1].copy()
         changes = {key: array for key, array in weights.items() if seed % 3 or "layers.0" not in key}
         update = Update(base.arrays | changes, 100 + seed % 5, 0)
         if seed % 3 < 2:
@@ -241,5 +261,6 @@ def test_cluster_merges_striped_inputs_like_one_machine(shared_cluster, tmp_path
     assert updates[0].omitted_names
     assert updates[1].quantized_names
     expected = merge_updates(spec, updates, base_model=base.tensors, thread_count=1)
+    assert expected.aligned
     assert federation.run_round(updates).model_digest == expected.model_digest
     assert not any("wrong digest" in node.log_path.read_text() for node in shared_cluster.nodes.values())

@@ -13,7 +13,6 @@ from fedmerge.node.executor import task_context
 from fedmerge.node.executor.job import Extent, TensorLocation
 from fedmerge.node.executor.task_context import OpenChunk, VerifyingContext
 from fedmerge.storage.checksums import SegmentChecksums
-from tests.support.stripes import NO_STRIPES
 
 # The fourth crosses a segment's end, and the last lies in a partial segment.
 SHAPES = [(8, 3), (8, 0), (8, 8000), (8, 500), (8, 9000), (8, 1)]
@@ -32,7 +31,7 @@ def create_context():
         )
         for i, array in enumerate(inputs[0])
     }
-    catalog = SimpleNamespace(locations=[table, table], stripes=NO_STRIPES)
+    catalog = SimpleNamespace(locations=[table, table])
     return VerifyingContext(catalog, lambda chunk: chunks[chunk.input_index], None), inputs, payloads
 
 

@@ -33,6 +33,7 @@ _RANGES_PATH = "/internal/storage/read_ranges"
 # A request's timeout. Its chunks then go to their other holders.
 _MIN_TIMEOUT_SECONDS = 4.0
 _MIN_BYTES_PER_SECOND = 2e6
+_RETRY_TIMEOUT_SECONDS = 60.0
 _FAILURE_LIFETIME_SECONDS = 30.0  # For so long, a node that failed a request is the last choice.
 
 
@@ -79,6 +80,17 @@ class RangeReader:
         """Return each chunk's concatenated ranges, or None if none of its recorded holders returned them."""
         self._access.record_activity()
         payloads: list[memoryview | None] = [None] * len(chunks)
+        # Under overload every holder is late, and the caller's whole chunks would add to the load.
+        for timeout_seconds in (_MIN_TIMEOUT_SECONDS, _RETRY_TIMEOUT_SECONDS):
+            await self._read_missing_payloads(chunks, payloads, timeout_seconds)
+            if all(payload is not None for payload in payloads):
+                break
+        return payloads
+
+    async def _read_missing_payloads(
+        self, chunks: Sequence[ChunkRanges], payloads: list[memoryview | None], timeout_seconds: float
+    ) -> None:
+        """After a failed request, its chunks go to their next holders."""
         holders = [list_live_holders(self._membership, c.stored_object, c.chunk_index) for c in chunks]
         nodes = {node.name: node for node in sorted(self._membership.list_live_nodes(), key=self._rank_node)}
 
@@ -91,7 +103,9 @@ class RangeReader:
 
         async def read_from_node(node: NodeRecord, positions: Sequence[int]) -> None:
             try:
-                parts = await self._send_request(node, [chunks[position] for position in positions])
+                parts = await self._send_request(
+                    node, [chunks[position] for position in positions], timeout_seconds
+                )
             except (FedmergeError, TimeoutError):
                 self._failure_times[node.name] = time.monotonic()
                 nodes.pop(node.name, None)
@@ -100,8 +114,7 @@ class RangeReader:
                 for position, part in zip(positions, parts, strict=True):
                     payloads[position] = part
 
-        await read_chunks(range(len(chunks)))
-        return payloads
+        await read_chunks([position for position, payload in enumerate(payloads) if payload is None])
 
     def _rank_node(self, node: NodeRecord) -> tuple[float, ...]:
         is_local = self._access.is_local(node)
@@ -113,12 +126,14 @@ class RangeReader:
             random.random(),
         )
 
-    async def _send_request(self, node: NodeRecord, chunks: Sequence[ChunkRanges]) -> list[memoryview]:
+    async def _send_request(
+        self, node: NodeRecord, chunks: Sequence[ChunkRanges], timeout_seconds: float
+    ) -> list[memoryview]:
         query = _RangesRequest.model_validate(
             {"chunks": [(item.stored_object.object_id, item.chunk_index, item.ranges) for item in chunks]}
         )
         offsets = list(accumulate(query.list_sizes(), initial=0))
-        async with asyncio.timeout(_MIN_TIMEOUT_SECONDS + offsets[-1] / _MIN_BYTES_PER_SECOND):
+        async with asyncio.timeout(timeout_seconds + offsets[-1] / _MIN_BYTES_PER_SECOND):
             if self._access.is_local(node):
                 data = await self._access.run_disk_read(self._read_local_ranges, query)
             else:

@@ -9,7 +9,7 @@ from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-_REQUEST_OVERHEAD_BYTES = 300_000  # A fetch occupies two event loops for about as long as this many bytes.
+REQUEST_OVERHEAD_BYTES = 300_000  # A fetch occupies two event loops for about as long as this many bytes.
 _VERIFICATION_DIVISOR = 100  # Verifying a local chunk is this many times as fast as fetching it.
 
 
@@ -57,7 +57,7 @@ class ChunkLocations:
                     self._set_holders(identity, self._holders[identity] | {name: True})
 
     def _add_group(self, chunks: tuple[Chunk, ...]) -> ChunkGroup:
-        group = ChunkGroup(chunks, sum(chunk.size + _REQUEST_OVERHEAD_BYTES for chunk in chunks))
+        group = ChunkGroup(chunks, sum(chunk.size + REQUEST_OVERHEAD_BYTES for chunk in chunks))
         for identity, size in chunks:
             self._memberships[identity].append((group, size))
             for name, is_open in self._holders[identity].items():
@@ -75,4 +75,4 @@ class ChunkLocations:
 
 
 def _compute_saved_bytes(size: int, is_open: bool) -> int:
-    return size - (0 if is_open else size // _VERIFICATION_DIVISOR) + _REQUEST_OVERHEAD_BYTES
+    return size - (0 if is_open else size // _VERIFICATION_DIVISOR) + REQUEST_OVERHEAD_BYTES

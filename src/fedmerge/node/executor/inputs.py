@@ -41,11 +41,12 @@ def list_task_chunks(
         reads = filterfalse(task.unlikely_reads.__contains__, reads)
     chunks: dict[ChunkReference, None] = {}
     layout = catalog.stripes.layout
+    striped_indices = layout.select_striped_inputs(task.reads)
     for input_indices, keys in list_blocks(reads):
         chunk_indices: dict[int, list[int]] = {}  # By the id of the table, which equal inputs share.
-        for stripe_index in layout.list_stripe_indices(input_indices, keys):
+        for stripe_index in layout.list_stripe_indices(input_indices, keys) if striped_indices else ():
             chunks[ChunkReference(STRIPE_INDEX, stripe_index)] = None
-        for input_index in filterfalse(layout.ranks.__contains__, input_indices):
+        for input_index in filterfalse(striped_indices.__contains__, input_indices):
             if id(table := catalog.locations[input_index]) not in chunk_indices:
                 extents = (extent for key in keys for extent in table[key].extents)
                 chunk_indices[id(table)] = list(dict.fromkeys(extent.chunk_index for extent in extents))

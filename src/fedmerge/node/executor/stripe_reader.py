@@ -37,8 +37,9 @@ class StripeReader:
                         payload[offset : offset + len(part)] = part
                 return self._catalog.stripes.has_expected_digest(stripe_index, payload)
 
-            missing_chunks = (item for item, part in zip(chunks, parts, strict=True) if part is None)
-            await self._copy_verified_chunks(missing_chunks, payload)
+            if missing_chunks := [item for item, part in zip(chunks, parts, strict=True) if part is None]:
+                logger.info("Stripe %d needs %d whole chunks", stripe_index, len(missing_chunks))
+                await self._copy_verified_chunks(missing_chunks, payload)
             if not await asyncio.to_thread(copy_and_verify):
                 logger.warning("Stripe %d has a wrong digest, and is read from whole chunks", stripe_index)
                 await self._copy_verified_chunks(chunks, payload)

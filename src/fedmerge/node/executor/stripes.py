@@ -7,9 +7,9 @@ the executor schedules, fetches and caches it like a chunk. No stripe is stored.
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from functools import cached_property
-from itertools import accumulate
+from itertools import accumulate, starmap
 from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
@@ -19,6 +19,9 @@ from fedmerge.formats.dtypes import Array
 from fedmerge.formats.entries import TensorEntry
 from fedmerge.formats.layout import MAX_CHUNK_BYTES, get_layer_indices
 from fedmerge.formats.spec import ModelSpec
+from fedmerge.merge.graph import TensorReference
+from fedmerge.merge.reads import list_blocks
+from fedmerge.node.executor.chunk_locations import REQUEST_OVERHEAD_BYTES
 
 if TYPE_CHECKING:
     from fedmerge.node.executor.job import TensorLocation
@@ -79,6 +82,7 @@ class StripeLayout:
         self._groups: dict[int, tuple[int, int]] = {}  # The first stripe's index, and its input count.
         table_sizes = {table_id: self._measure_segments(entries) for table_id, entries in tables.items()}
         input_indices, input_sizes = list(inputs), [table_sizes[id(entries)] for entries in inputs.values()]
+        self._input_sizes = {i: sum(item.values()) for i, item in zip(inputs, input_sizes, strict=True)}
         for group_index in sorted(set(self.group_indices.values())):
             sizes = [item.get(group_index, 0) for item in input_sizes]
             count = min(max(_MAX_STRIPE_BYTES // (max(sizes) or 1), 1), _MAX_STRIPE_INPUT_COUNT)
@@ -98,6 +102,17 @@ class StripeLayout:
         groups = map(self._groups.__getitem__, {self.group_indices[key] for key in keys if ranks})
         indices = {(rank - rank % count, first + rank // count) for first, count in groups for rank in ranks}
         return [stripe_index for _, stripe_index in sorted(indices)]
+
+    def select_striped_inputs(self, reads: Iterable[TensorReference]) -> Set[int]:
+        """Return the inputs that a task reads through stripes: none, if their chunks have fewer bytes."""
+        if not self.ranks:
+            return frozenset()
+        blocks = list_blocks(reads)
+        input_indices = self.ranks.keys() & set().union(*(block.input_indices for block in blocks))
+        stripe_indices = set().union(*starmap(self.list_stripe_indices, blocks))
+        chunk_bytes = sum(self._input_sizes[index] + REQUEST_OVERHEAD_BYTES for index in input_indices)
+        stripe_bytes = sum(self.stripes[index].size + REQUEST_OVERHEAD_BYTES for index in stripe_indices)
+        return input_indices if stripe_bytes < chunk_bytes else frozenset()
 
     def compute_digests(self, block_digests: Mapping[int, bytes]) -> list[str]:
         """Return each stripe's SHA-256 of its tensors' digests, by input and then by key.

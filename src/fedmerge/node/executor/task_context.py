@@ -1,6 +1,6 @@
 """A task's access to its inputs, which gives it only verified bytes in private memory."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from functools import partial
 from typing import NamedTuple
 
@@ -32,14 +32,16 @@ class OpenChunk(NamedTuple):
 
 
 class VerifyingContext:
-    """The ``TaskContext`` of one task."""
+    """The ``TaskContext`` of one task, which reads the inputs ``striped_indices`` through stripes."""
 
     def __init__(
         self,
         catalog: InputCatalog,
         open_chunk: Callable[[ChunkReference], OpenChunk],
         load_result: Callable[[str], Arrays],
+        striped_indices: Set[int] = frozenset(),
     ) -> None:
+        self._striped_indices = striped_indices
         self._catalog = catalog
         self._open_chunk = open_chunk
         self._load_result = load_result
@@ -57,7 +59,7 @@ class VerifyingContext:
 
     def read_tensor(self, input_index: int, key: str, rows: Rows = None) -> Array:
         if (tensor := self._small_tensors.get((input_index, key))) is None:
-            if input_index in self._catalog.stripes.layout.ranks:
+            if input_index in self._striped_indices:
                 return self._read_striped_tensor(input_index, key, rows)
             location = self._catalog.locations[input_index][key]
             is_small = location.entry.byte_count <= _MAX_CACHED_TENSOR_BYTES

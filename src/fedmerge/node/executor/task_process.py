@@ -167,7 +167,10 @@ def _serve_tasks(
         task = graph.tasks[receive_object(connection)[0]]
         node.retain_results(task)
         with shares.set_cost(max(task.cost_seconds, _MIN_COST_SECONDS)):
-            outcome = _run_task(pool, task, VerifyingContext(catalog, node.open_chunk, node.get_result))
+            striped = catalog.stripes.layout.select_striped_inputs(task.reads)
+            outcome = _run_task(
+                pool, task, VerifyingContext(catalog, node.open_chunk, node.get_result, striped)
+            )
         send_object(connection, outcome)
         node.close_maps()
         node.retain_results(task)
