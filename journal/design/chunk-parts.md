@@ -80,6 +80,14 @@ event loop per MB, against 1.4 on one machine. `python -m benchmarks.client.memb
 A download continues at its offset. An upload repeats its unfinished chunks, of which a lossy link has carried little. A receiver sees only segments out of order, which
 overstates the loss, so a slow download with any congestion also uses parts, as before.
 
+Detection costs a lossy upload a few seconds, so parts now start on four streams instead of two. On the link of the first table, with Reno and seeds 0 to 2:
+
+| Seconds | Upload | Download |
+| --- | --- | --- |
+| Parts from the start | 42, 42, 43 | 44, 44, 52 |
+| Parts after loss, from two streams | 49, 51, 51 | 46, 42, 48 |
+| **From four streams** | 42, 45, 48 | 40, 35, 40 |
+
 ### A receive window that did not grow
 
 The first version made that download slower: 9.6 to 11.9 s instead of 5.1 to 6.9. `ss` showed receive buffers that stayed at 128 KiB, and a window of 80 KiB. It happened with an MTU of
@@ -91,3 +99,13 @@ large segment at a time. The 32 streams had hidden it. The SDK now raises `SO_RC
 | MTU 60,000, BBR | 12.1, 13.1, 10.3 | 1.5, 1.2, 1.2 |
 | MTU 60,000, Reno | 7.0, 2.3, 5.5 | 1.6, 1.4, 1.6 |
 | MTU 9,000, BBR | 1.5, 2.1, 2.0 | 1.6, 1.5, 1.4 |
+
+### Together
+
+The same benchmark with three nodes and an MTU of 60,000, at a load average of 60 to 100. Three runs alternated, and each figure is a run's median member. The new SDK also computes
+the sketch during the upload, and asks a holder for the header ([transfer-limits.md](transfer-limits.md#the-members-own-work)).
+
+| | Upload, s | Its CPU s | Download, s | Its CPU s |
+| --- | --- | --- | --- | --- |
+| Before | 7.1, 4.8, 5.5 | 2.0, 1.8, 1.8 | 4.6, 5.0, 4.8 | 2.3, 2.5, 2.4 |
+| After | 3.5, 3.7, 3.5 | 1.4, 1.4, 1.4 | 2.5, 3.0, 2.6 | 1.5, 1.7, 1.5 |

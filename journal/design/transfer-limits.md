@@ -77,9 +77,28 @@ Both changes ran together on 16 machines with 60 ViT members, two rounds each. T
 
 The rounds vary too much to prove the gain in uploads. The loops remain their limit.
 
+## The member's own work
+
+`python -m benchmarks.client.member_transfers` on loopback, with py-spy, for ViT-B with 20,000 classes:
+
+| Call | CPU s | Largest parts | Written |
+| --- | --- | --- | --- |
+| `upload` | 1.35 | The sketch 0.7, TLS 0.3 | 17 MB, 5 fsyncs |
+| `wait_for_version` and `download_model` | 1.7 | TLS, hashing, writing, and 0.2 for decoding | 406 MB, and 85 MB that are not synced; 36 to 55 fsyncs |
+
+- The sketch preceded the first request, so no member of a burst sent anything for that time. A thread now computes it during the transfer, and the commit still waits for its file.
+- The model's header came from any node. On 15 nodes, four of five lack that chunk and fetched its 16 MiB first. The requests now go to a holder.
+- A distant link used [small parts](chunk-parts.md#parts-only-after-loss) without need.
+
+The first two were not timed by themselves.
+
+On one machine, the disk limits the downloads. Four writers of 400 MiB each took 1.2 to 1.5 s with the SDK's pattern, and 1.2 to 1.3 s with preallocation, aligned blocks of 2 MiB and an fsync per 64 MiB,
+so the pattern stays. At those 1.3 GB/s, 30 members need 9 s. Without the fsync, a power loss could leave a damaged file under the output's name.
+
+Decoding the change while it arrives would start those writes an estimated 1 to 2 s sooner. It was not built: a corrupt range of the change would then cost most of the model.
+
 ## Left
 
 - The classifier is 62 of the 148 MB that a member downloads. Quantising it needs a last step of the merge, before the guard.
 - The first 6 s of a burst move half as many bytes as later ones at the same loop time. Handshakes and descriptors are the likely causes.
-- After its receipt, a member spends 0.5 CPU s on the sketch of its update.
 - Sending could leave the loop, because one `SSL_write` takes a whole buffer without the GIL. Receiving cannot: Python reads one record per call.

@@ -66,7 +66,7 @@ def test_limit_rises_if_buffers_hide_the_goodput():
     assert controller.limit == 8
 
 
-@pytest.mark.parametrize(("part_seconds", "expected_limit"), [(9.0, 32), (60.0, 2)])
+@pytest.mark.parametrize(("part_seconds", "expected_limit"), [(9.0, 32), (60.0, 4)])
 def test_limit_for_small_parts_rises_only_while_they_are_quick(part_seconds, expected_limit):
     controller = StreamCountController(32, 0.0, has_small_parts=True)
     for _ in range(4):

@@ -7,6 +7,7 @@ nodes' buffers, and lose more unfinished chunks to an interruption. Only a measu
 import math
 
 _INITIAL_STREAM_COUNT = 2
+_INITIAL_SMALL_PART_STREAM_COUNT = 4  # Small parts follow evidence that loss limits each stream.
 _QUICK_PART_SECONDS = 10.0
 _QUICK_SMALL_PART_SECONDS = 30.0
 _SAFE_SMALL_PART_COUNT = 8  # Together they are smaller than one large chunk.
@@ -23,7 +24,8 @@ class StreamCountController:
 
     def __init__(self, max_stream_count: int, now: float, has_small_parts: bool = False) -> None:
         self._has_small_parts = has_small_parts
-        self.limit = min(_INITIAL_STREAM_COUNT, max_stream_count)
+        initial_count = _INITIAL_SMALL_PART_STREAM_COUNT if has_small_parts else _INITIAL_STREAM_COUNT
+        self.limit = min(initial_count, max_stream_count)
         self._max_limit = self._max_unmeasured_limit = max_stream_count
         self._goodputs: dict[int, float] = {}  # Bytes per second, by stream count.
         self._window_start_time, self._window_bytes, self._stream_seconds = now, 0, 0.0
