@@ -46,12 +46,15 @@ def test_a_task_has_the_chunks_of_its_reads():
             for _ in range(2)
         ]
         locations = {index: generator.choice(tables) for index in INDICES}
+        objects = dict.fromkeys(INDICES, SimpleNamespace(chunks=range(9)))
         reads, plain = draw_reads(generator)
         task = Task("task", dict, reads, unlikely_reads=frozenset(plain[: seed % 3]))
         for include_unlikely, expected in ((True, plain), (False, plain[seed % 3 :])):
             chunks = ((i, extent.chunk_index) for i, key in expected for extent in locations[i][key].extents)
             actual = list_task_chunks(
-                SimpleNamespace(locations=locations, stripes=NO_STRIPES), task, include_unlikely
+                SimpleNamespace(locations=locations, objects=objects, stripes=NO_STRIPES),
+                task,
+                include_unlikely,
             )
             assert actual == list(dict.fromkeys(chunks))
 

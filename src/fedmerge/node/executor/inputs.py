@@ -47,6 +47,9 @@ def list_task_chunks(
         for stripe_index in layout.list_stripe_indices(input_indices, keys) if striped_indices else ():
             chunks[ChunkReference(STRIPE_INDEX, stripe_index)] = None
         for input_index in filterfalse(striped_indices.__contains__, input_indices):
+            if len(catalog.objects[input_index].chunks) == 1:
+                chunks[ChunkReference(input_index, 0)] = None
+                continue
             if id(table := catalog.locations[input_index]) not in chunk_indices:
                 extents = (extent for key in keys for extent in table[key].extents)
                 chunk_indices[id(table)] = list(dict.fromkeys(extent.chunk_index for extent in extents))

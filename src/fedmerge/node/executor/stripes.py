@@ -82,13 +82,15 @@ class StripeLayout:
         self._groups: dict[int, tuple[int, int]] = {}  # The first stripe's index, and its input count.
         table_sizes = {table_id: self._measure_segments(entries) for table_id, entries in tables.items()}
         input_indices, input_sizes = list(inputs), [table_sizes[id(entries)] for entries in inputs.values()]
-        self._input_sizes = {i: sum(item.values()) for i, item in zip(inputs, input_sizes, strict=True)}
         for group_index in sorted(set(self.group_indices.values())):
             sizes = [item.get(group_index, 0) for item in input_sizes]
             count = min(max(_MAX_STRIPE_BYTES // (max(sizes) or 1), 1), _MAX_STRIPE_INPUT_COUNT)
             self._groups[group_index] = (len(self.stripes), count)
             for ranks in (slice(start, start + count) for start in range(0, len(sizes), count)):
                 self.stripes.append(Stripe(group_index, input_indices[ranks], [0, *accumulate(sizes[ranks])]))
+        self._stripe_costs = [stripe.size + REQUEST_OVERHEAD_BYTES for stripe in self.stripes]
+        input_costs = (sum(item.values()) + REQUEST_OVERHEAD_BYTES for item in input_sizes)
+        self._input_costs = dict(zip(inputs, input_costs, strict=True))
 
     def locate_segment(self, input_index: int, group_index: int) -> tuple[int, int]:
         """Return the index of the segment's stripe, and its offset in there."""
@@ -98,9 +100,11 @@ class StripeLayout:
 
     def list_stripe_indices(self, input_indices: Iterable[int], keys: Iterable[str]) -> list[int]:
         """Return the distinct stripes with ``keys`` of those of ``input_indices`` that are striped."""
-        ranks = [self.ranks[index] for index in input_indices if index in self.ranks]
-        groups = map(self._groups.__getitem__, {self.group_indices[key] for key in keys if ranks})
-        indices = {(rank - rank % count, first + rank // count) for first, count in groups for rank in ranks}
+        if not (ranks := [self.ranks[index] for index in input_indices if index in self.ranks]):
+            return []
+        groups = [self._groups[index] for index in set(map(self.group_indices.__getitem__, keys))]
+        offsets = {count: {rank // count for rank in ranks} for count in {count for _, count in groups}}
+        indices = [(offset * count, first + offset) for first, count in groups for offset in offsets[count]]
         return [stripe_index for _, stripe_index in sorted(indices)]
 
     def select_striped_inputs(self, reads: Iterable[TensorReference]) -> Set[int]:
@@ -110,9 +114,9 @@ class StripeLayout:
         blocks = list_blocks(reads)
         input_indices = self.ranks.keys() & set().union(*(block.input_indices for block in blocks))
         stripe_indices = set().union(*starmap(self.list_stripe_indices, blocks))
-        chunk_bytes = sum(self._input_sizes[index] + REQUEST_OVERHEAD_BYTES for index in input_indices)
-        stripe_bytes = sum(self.stripes[index].size + REQUEST_OVERHEAD_BYTES for index in stripe_indices)
-        return input_indices if stripe_bytes < chunk_bytes else frozenset()
+        chunk_bytes = sum(map(self._input_costs.__getitem__, input_indices))
+        is_cheaper = sum(map(self._stripe_costs.__getitem__, stripe_indices)) < chunk_bytes
+        return input_indices if is_cheaper else frozenset()
 
     def compute_digests(self, block_digests: Mapping[int, bytes]) -> list[str]:
         """Return each stripe's SHA-256 of its tensors' digests, by input and then by key.
