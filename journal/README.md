@@ -142,6 +142,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [The CPU time of a Kronecker layer: int16 products, triangles and streaming](design/int16-solver.md)
 - [Splitting the classifier's task](design/classifier-tasks.md)
 - [Sharding the classifier by classes](design/classifier-shards.md)
+- [The longest tasks of a later round](design/task-tail.md)
 - [Neighbours and names in a catalog of 200,000 classes](design/neighbor-search.md)
 - [Serving 1,000 members](design/control-plane.md)
 - [A task's reads as blocks](design/read-blocks.md)
