@@ -4,12 +4,14 @@ import asyncio
 import tempfile
 import threading
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from fedmerge.errors import UnavailableError
 from fedmerge.formats.tensor_file import describe_array
+from fedmerge.merge.graph import Task
 from fedmerge.node.executor import inputs
 from fedmerge.node.executor.inputs import OpenChunks
 from fedmerge.node.executor.job import ChunkReference, Extent, TensorLocation
@@ -66,6 +68,15 @@ async def test_spilled_chunks_beyond_the_memory_limit_are_fetched_once(tmp_path,
     for index in [*range(5)] * 2:
         await asyncio.wrap_future(open_chunks.request_chunk(ChunkReference(0, index)))
     assert fetched_indices == [*range(5)]
+
+
+def test_sparse_task_that_reads_the_base_prefetches_only_the_base(monkeypatch):
+    """A view of quantised inputs lists the base's tensor before those of the inputs."""
+    chunks = [ChunkReference(input_index, index) for index in range(3) for input_index in (-1, 0, 1)]
+    monkeypatch.setattr(inputs, "list_task_chunks", lambda *_: list(chunks))
+    open_chunks = Mock(**{"catalog.get_chunk_size.return_value": 1, "find_open_chunk.return_value": None})
+    inputs.ChunkPrefetcher(open_chunks, Task("task", dict, has_sparse_reads=True)).open_batch(chunks[0])
+    assert [call.args[0] for call in open_chunks.request_chunk.call_args_list] == chunks[::3]
 
 
 @pytest.mark.parametrize("rows", [None, slice(700, 702), np.array([701, 3])], ids=["all", "range", "indices"])

@@ -157,17 +157,17 @@ class ChunkPrefetcher:
     def __init__(self, open_chunks: OpenChunks, task: Task) -> None:
         self._open_chunks = open_chunks
         self._chunks = list_task_chunks(open_chunks.catalog, task)
+        if task.has_sparse_reads:  # Reading a base then prefetches its other chunks, and no input.
+            self._chunks.sort(key=lambda chunk: chunk.input_index < 0)
         self._positions = {chunk: position for position, chunk in enumerate(self._chunks)}
         self._offsets = list(accumulate(map(open_chunks.catalog.get_chunk_size, self._chunks)))
-        self._has_sparse_reads = task.has_sparse_reads
         self._prefetched_count = 0
         self._returned_chunks: set[ChunkReference] = set()
 
     def open_batch(self, chunk: ChunkReference) -> dict[ChunkReference, ChunkFile | memoryview]:
         """Wait for ``chunk``. Also return the following open chunks, which saves the task a request each."""
         future, position = self._open_chunks.request_chunk(chunk), self._positions.get(chunk)
-        # Neither an unlikely read nor a sparse task's read of a base predicts the next one.
-        if position is None or (self._has_sparse_reads and chunk.input_index < 0):
+        if position is None:  # It is one of the task's unlikely reads.
             return {chunk: future.result()}
         self._prefetch_after(position)
         batch, copied_bytes = {chunk: future.result()}, 0
