@@ -68,6 +68,7 @@ async def test_workers_keep_their_results_after_the_coordinator_fell_silent(
     executors,  # noqa: F811
     monkeypatch,
     call_counts,
+    caplog,
 ):
     merge = await start_held_merge(executors["node0"], monkeypatch, call_counts, 8)
     with monkeypatch.context() as silence:
@@ -81,3 +82,4 @@ async def test_workers_keep_their_results_after_the_coordinator_fell_silent(
         await asyncio.wait([merge])
     await executors["node1"].run_merge(JOB, store_files=True, may_resume=True)
     assert call_counts["second"] == 1
+    assert "Unhandled exception" not in caplog.text

@@ -138,6 +138,9 @@ class Worker:
             with suppress(ConnectionError):
                 await response.prepare(request)
                 await response.write(b"".join(channel.encode_message(messages.ChannelClosed(reason))))
+                if request.content.exception():  # aiohttp would read the rest, and log that exception.
+                    await response.write_eof()
+                    request.protocol.force_close()
         return response
 
     def _open_run(self, run_id: str, command: messages.StartJob) -> WorkerRun:
