@@ -26,7 +26,12 @@ from fedmerge.merge.averaging.components import (
 )
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.blocks import list_class_blocks
-from fedmerge.merge.classifier.component import POOLED_PART, REFIT_PREFIX, list_classifier_parts
+from fedmerge.merge.classifier.component import (
+    POOLED_PART,
+    REFIT_PREFIX,
+    WHITENED_PART,
+    list_classifier_parts,
+)
 from fedmerge.merge.classifier.coverage import build_coverage_tasks
 from fedmerge.merge.classifier.late_statistics import build_late_tasks
 from fedmerge.merge.classifier.layer import list_discriminant_reads, supports_discriminant
@@ -51,6 +56,8 @@ from fedmerge.merge.shares import compute_size_weights, normalize_weights
 GUARD_KEY = "guard"
 CHOICE_KEY = "choice"
 """Its result is empty unless the guard chose the aligned candidate."""
+
+_POOLING_PARTS = (WHITENED_PART, POOLED_PART)
 
 # Core-seconds per element and input, at width 2048. They only guide scheduling.
 DIAGONAL_COST = 1e-9
@@ -202,8 +209,8 @@ def _build_candidate_tasks(
             partial(_run_part, guard, part.compute),
             part.reads,
             (*dependencies, *map(part_keys.__getitem__, part.dependencies)),
-            KRONECKER_COST * size if part.name == POOLED_PART else DIAGONAL_COST * size / len(parts),
-            memory_bytes=memory_bytes // 2 if part.name == POOLED_PART else part_bytes,
+            KRONECKER_COST * size if part.name in _POOLING_PARTS else DIAGONAL_COST * size / len(parts),
+            memory_bytes=memory_bytes // 2 if part.name in _POOLING_PARTS else part_bytes,
             prefetches_results=part.name == POOLED_PART,  # The regressions of 60 ViT-B inputs have 425 MB.
             unlikely_reads=_list_unlikely_reads(part),
         )

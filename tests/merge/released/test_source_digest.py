@@ -9,7 +9,7 @@ from pathlib import Path
 from fedmerge.merge import released
 
 SOURCE_DIGEST = "cc424aa03203b01b5ecb8582d37e0be011d3cccdd1392bced7b1b0e021795d81"
-ALGORITHM_4_SOURCE_DIGEST = "e7e6b570abd2ce226d57521fbbfbcc43e3084b58f88c5daebfc13ad43c36b8aa"
+ALGORITHM_4_SOURCE_DIGEST = "82c57baf46efe89584118b8edcac4fd9f3369a593c4cda0e6ba65ad9c785cdf9"
 
 
 def compute_source_digest(is_algorithm_4=False):

@@ -12,6 +12,7 @@ from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.blocks import has_large_catalog
 from fedmerge.merge.classifier.layer import (
     PooledStatistics,
+    add_feature_move,
     correct_classifier,
     fit_first_classifier,
     group_statistics,
@@ -31,12 +32,14 @@ from fedmerge.merge.classifier.pooled_arrays import (
 from fedmerge.merge.classifier.subset import ClassSubset, SharedValues
 from fedmerge.merge.classifier.term import FittedClassifier
 from fedmerge.merge.classifier.trained_rows import list_row_parts
+from fedmerge.merge.classifier.whitened_means import pool_whitened_means
 from fedmerge.merge.graph import Arrays, MergePlan, TensorReference
 from fedmerge.merge.rare_changes import hide_rare_changes
 from fedmerge.merge.term import Term
 
 REFIT_PREFIX = "refit/"
 POOLED_PART = "pooled"
+WHITENED_PART = "whitened"
 
 
 def list_classifier_parts(
@@ -59,16 +62,36 @@ def list_classifier_parts(
         and plan.spec.class_count > parameters.large_sample_size
         and not has_large_catalog(plan.spec)
     ):
-        function = partial(_pool_catalog, component.layers[0], parameters)
-        parts.append(ComponentPart(POOLED_PART, reads, function, tuple(regression_keys)))
+        keys = tuple(regression_keys)
+        # The regressions map the statistics of a late input, so those cannot be pooled earlier.
+        if keys and parameters.pools_during_reference_pass and not any(item.age for item in plan.inputs):
+            function = partial(_whiten_catalog, component.layers[0], parameters)
+            parts.append(ComponentPart(WHITENED_PART, reads, function))
+            keys += (WHITENED_PART,)
+        parts.append(
+            ComponentPart(POOLED_PART, reads, partial(_pool_catalog, component.layers[0], parameters), keys)
+        )
     return parts
+
+
+def _whiten_catalog(layer: LayerSpec, parameters: ClassifierParameters, inputs: AlignedInputs) -> Arrays:
+    """Return the part of ``_pool_catalog``'s result that does not depend on the merged features."""
+    if not (groups := group_statistics(inputs, layer, parameters)):
+        return {UNFITTED_KEY: np.array(True)}
+    shape = (inputs.plan.spec.class_count, inputs.plan.spec.feature_count)
+    pooled = PooledStatistics(pool_whitened_means(groups, shape, SharedValues(), parameters), None, 0.0)
+    return encode_coordinates(pooled) | encode_matrices(pooled, np.arange(shape[0]), "F32")
 
 
 def _pool_catalog(layer: LayerSpec, parameters: ClassifierParameters, inputs: AlignedInputs) -> Arrays:
     if not (groups := group_statistics(inputs, layer, parameters)):
         return {UNFITTED_KEY: np.array(True)}
     classes = np.arange(inputs.plan.spec.class_count)
-    pooled = pool_statistics(inputs, layer, groups, classes.size, SharedValues(), parameters)
+    if parts := inputs.read_parts(WHITENED_PART):
+        means = decode_statistics(parts[0], parts[0], classes.size).means
+        pooled = add_feature_move(inputs, layer, groups[0], means, SharedValues(), parameters)
+    else:
+        pooled = pool_statistics(inputs, layer, groups, classes.size, SharedValues(), parameters)
     return encode_coordinates(pooled) | encode_matrices(pooled, classes, "F32")
 
 

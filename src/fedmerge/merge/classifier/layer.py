@@ -219,8 +219,20 @@ def pool_statistics(
     parameters: ClassifierParameters,
 ) -> PooledStatistics:
     """``groups`` is the result of ``group_statistics``, whose classes are numbered below ``class_count``."""
-    weight, members = inputs.get_tensor_spec(str(layer.weight)), groups[0]
-    means = pool_whitened_means(groups, (class_count, weight.shape[1]), shared, parameters)
+    means = pool_whitened_means(groups, (class_count, inputs.plan.spec.feature_count), shared, parameters)
+    return add_feature_move(inputs, layer, groups[0], means, shared, parameters)
+
+
+def add_feature_move(
+    inputs: AlignedInputs,
+    layer: LayerSpec,
+    members: list[InputStatistics],
+    means: WhitenedMeans,
+    shared: SharedValues,
+    parameters: ClassifierParameters,
+) -> PooledStatistics:
+    """``members`` are the first group of ``means``."""
+    weight = inputs.get_tensor_spec(str(layer.weight))
     if not members[0].has_feature_map:
         return PooledStatistics(means, None, 0.0)
     if measured := read_measured_inputs(inputs, members):

@@ -14,6 +14,8 @@ class ClassifierParameters:
 
     scores_stored_rows: bool = True
     """Whether the guard scores a head's rows after their magnitudes are rounded."""
+    pools_during_reference_pass: bool = True
+    """It changes no result, but adds a task, which the nodes of algorithm 4's release do not have."""
 
     max_sample_count: float = 64.0
     """One input's mean of a class counts as at most so many samples."""

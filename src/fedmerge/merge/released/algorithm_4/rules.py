@@ -23,6 +23,7 @@ _CLASSIFIER_PARAMETERS = ClassifierParameters(
     searches_rivals=False,
     few_class_step_factor=1.0,
     scores_stored_rows=False,
+    pools_during_reference_pass=False,
 )
 _REFERENCE_PARAMETERS = ReferenceParameters(
     min_distinct_sample_count=0, checked_sample_count=0, shrinks_toward_base=False, min_packed_cost=math.inf
