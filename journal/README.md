@@ -150,6 +150,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Ingest: one event loop, threads or processes](design/ingest-concurrency.md)
 - [Where a full-size round spends its time](design/round-time.md)
 - [What limits a round's uploads and downloads](design/transfer-limits.md)
+- [Moving a node's bytes off its event loop](design/transfer-relays.md)
 - [A burst of 1,000 small uploads](design/small-uploads.md)
 - [Long histories, many tensors and cold starts](design/edge-workloads.md)
 - [Timings of algorithm 1](design/algorithm-1-timings.md)
