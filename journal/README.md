@@ -12,6 +12,8 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Pinning and separating the released algorithms](design/released-algorithms.md)
 - [Where the Kronecker merge loses accuracy, and what recovered some of it](design/merge-accuracy.md)
 - [Better features: extrapolation, and a loss without smoothing](design/extrapolation.md)
+- [Limiting the extrapolation by the uploads, and an objective without it](design/objective-on-uploads.md)
+- [Fitting the first backbone from independent starts](design/independent-starts.md)
 - [The mean step and drift correction](design/mean-step.md)
 - [One bounded solver step, and damping by layer](design/solver-step.md)
 - [A parallel form of realignment](design/realignment.md)

@@ -5,8 +5,8 @@
 
 | State | Count |
 | --- | --- |
-| Open, with a strict `xfail` test | 56 |
-| Open, without a test | 13 |
+| Open, with a strict `xfail` test | 54 |
+| Open, without a test | 14 |
 | Limits | 26 |
 
 ## Open bugs
@@ -36,15 +36,14 @@
 
 | Bug | Test |
 | --- | --- |
-| The objective is circular | `tests/known_issues/test_objective.py::test_version_scores_no_worse_on_the_uploaded_weights_than_their_importance_weighted_mean` |
-| The extrapolation overshoots converged members | `tests/known_issues/test_objective.py::test_version_of_converged_members_has_about_their_loss` |
+| The objective is circular | No test. The targets include the limited extrapolation and the fitted classifier; [the design](../design/objective-on-uploads.md#what-remains-for-promise-5) lists the steps. |
 | A sharded `weight_norm` head is rounded after the guard | No test. It was read in the code, and not reproduced. |
 
 ### Averaging and estimated class means
 
 | Bug | Test |
 | --- | --- |
-| Version 1 from independent starts is below most members | `tests/known_issues/test_independent_starts.py::test_first_version_from_independent_starts_beats_the_median_member` |
+| Version 1 from independent starts of a narrow network is below most members | `tests/known_issues/test_independent_starts.py::test_first_version_from_independent_starts_beats_the_median_member` |
 | Degenerate features lower a version below its base | `tests/known_issues/test_small_federations.py::test_version_with_nearly_constant_features_keeps_the_accuracy_of_its_base` |
 | A member's unit order changes the predictions | `tests/known_issues/test_small_federations.py::test_unit_order_of_one_member_does_not_change_the_predictions` |
 | Late statistics lower a version below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_the_only_member_with_several_classes_is_late` |
@@ -241,6 +240,8 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A throttled store loaded a withdrawn version](throttling-taken-for-outage.md)
 - [A new training configuration stopped members for good](training-config-change-traps-members.md)
 - [Rollbacks, cancellations and restores ended `iterate_rounds`](unattended-loop-ends.md)
+- [The extrapolation overshot members that had converged](extrapolation-overshoots.md)
+- [Version 1 from independent starts was below most members](independent-starts-below-most-members.md)
 - [The classifier did not fit a fine-tuned transformer](unchecked-merged-features.md)
 - [Stores got an unreviewed classifier as approved](unreviewed-refit-served-as-approved.md)
 - [A published `weight_norm` head did not have the manifest's objective](weight-norm-objective.md)

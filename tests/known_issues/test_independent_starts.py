@@ -45,7 +45,7 @@ def trained_members():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="Averaging unrelated layers loses their features."
+    strict=True, raises=PromiseViolationError, reason="Three unrelated networks exceed one narrow one."
 )
 @pytest.mark.parametrize("has_backbone", [True, False], ids=["backbone", "no_backbone"])
 def test_first_version_from_independent_starts_beats_the_median_member(trained_members, has_backbone):

@@ -16,9 +16,6 @@ from tests.merge.averaging.test_extrapolation import EQUAL_SHARES, create_round,
 from tests.merge.averaging.test_kronecker import DenseLayer, fold_tensors
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="The objective's targets include the extrapolation."
-)
 def test_version_scores_no_worse_on_the_uploaded_weights_than_their_importance_weighted_mean():
     spec = create_linear_spec((24, 30))
     members, base = create_round(spec)
@@ -56,31 +53,30 @@ def fit_regression(model, batches):
         optimizer.step()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="The extrapolation continues past converged members."
-)
-def test_version_of_converged_members_has_about_their_loss():
+@pytest.mark.parametrize("norm_type", [nn.Identity, nn.BatchNorm1d, nn.LayerNorm])
+def test_version_of_converged_members_has_about_their_loss(norm_type):
     torch.set_num_threads(1)
+    torch.manual_seed(0)
     old_targets, new_targets = torch.randn(2, 16, 6) / 4
 
     def draw_batches(targets, count):
         inputs = torch.randn(count, 100, 16)
         return list(zip(inputs, inputs @ targets + 0.1 * torch.randn(count, 100, 6), strict=True))
 
-    model = nn.Sequential(nn.Linear(16, 32), nn.ReLU(), nn.Linear(32, 6))
+    model = nn.Sequential(nn.Linear(16, 32), norm_type(32), nn.ReLU(), nn.Linear(32, 6))
     fit_regression(model, draw_batches(old_targets, 300))
     targets, base, updates, losses = old_targets + new_targets / 2, copy_model_arrays(model), [], []
     (test_batch,) = draw_batches(targets, 1)
     for _ in range(4):
         own_model, batches = copy.deepcopy(model), draw_batches(targets, 30)
         fit_regression(own_model, batches * 5)
-        losses.append(compute_squared_error(own_model, test_batch).item())
+        losses.append(compute_squared_error(own_model.eval(), test_batch).item())
         updates.append(
             create_update(own_model, batches, base_model=base, loss_function=compute_squared_error)
         )
     spec = derive_spec(model, test_batch, loss_function=compute_squared_error)
     load_model(model, merge_updates(spec, updates, base_model=base, thread_count=1).tensors)
-    loss = compute_squared_error(model, test_batch).item()
+    loss = compute_squared_error(model.eval(), test_batch).item()
     check_promise(loss <= 1.5 * max(losses), f"The version has {loss=:.3g}, and the members {losses=}.")
 
 

@@ -10,7 +10,7 @@ from fedmerge.merge.averaging.kronecker import KroneckerLayer
 from fedmerge.merge.classifier import component
 from fedmerge.merge.permutation import permute_tensor
 from tests.merge.averaging.support import create_batch_norm_spec
-from tests.merge.averaging.test_extrapolation import EQUAL_SHARES, create_round
+from tests.merge.averaging.test_extrapolation import EQUAL_SHARES, create_round, limit_step
 from tests.merge.averaging.test_kronecker import DenseLayer, fold_tensors
 from tests.merge.classifier.support import GaussianFederation
 
@@ -94,7 +94,12 @@ class ManualTerm:
         covariance = moment - np.outer(mean, mean)
         inverse = np.linalg.inv(np.eye(len(mean)) + covariance / covariance.diagonal().mean())
         step = (self.plain_mean + self.trust * offset - base)[:, :-1] @ inverse[:-1, :-1] / damping
-        self.extrapolation = np.c_[step, -step @ mean[:-1]]
+        self.extrapolation = limit_step(
+            lambda matrix: self.sum_squared_norms(matrix - self.weights),
+            self.plain_mean,
+            self.plain_mean + self.trust * offset,
+            np.c_[step, -step @ mean[:-1]],
+        )
 
     def sum_squared_norms(self, differences):
         vectors = np.broadcast_to(differences, self.weights.shape).reshape(len(SHARES), -1)

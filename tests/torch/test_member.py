@@ -314,9 +314,12 @@ def test_reports_approve_the_version_that_production_loads(alliance):
     np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(version.number))
     for index in range(4):
         alliance.create_member(index, validation_loader=validation_loader)[0].load_version()
-    assert member.load_version().status == "approved"
-    np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(1))
-    report = member.client.list_evaluations()[-1].own
+    version, report = member.load_version(), member.client.list_evaluations()[-1].own
+    assert version.status == "approved"
+    # All members report the same scores. Those of version 1 and the refitted version 0 differ by chance.
+    expected = (0, True) if report.alternatives[0].score > report.published_score else (1, False)
+    assert (version.number, version.is_refitted) == expected
+    np.testing.assert_array_equal(model[0].weight.detach(), alliance.read_weight(expected[0]))
     assert min(report.published_score, report.own_score) > 0.5
     assert report.sample_count == 200
 

@@ -39,6 +39,7 @@ from fedmerge.merge.classifier.prediction import ERRORS_PREFIX
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TaskGraph, TensorReference
 from fedmerge.merge.guard import ComponentGuard, apply_guard, collect_objectives
 from fedmerge.merge.importance import has_kronecker_factors
+from fedmerge.merge.independent_starts.tasks import create_backbone_fit
 from fedmerge.merge.mean_step import list_mean_step_tensors, select_mean_step
 from fedmerge.merge.memory import estimate_component_bytes, estimate_shard_bytes
 from fedmerge.merge.omission import is_omitted_by_all
@@ -82,6 +83,8 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         tasks += [*check.tasks, *StepSearch(check, outliers).tasks]
         outliers = tasks[-1]
     outlier_key, objective_keys, output_tasks = outliers.key, [], []
+    fit = create_backbone_fit(plan, rules, alignment, outlier_key, measurement)
+    tasks = fit.insert_selection(tasks) if fit else tasks
     output_keys: dict[str, str] = {}
     part_keys: dict[str, tuple[str, ...]] = {}
     side_keys: defaultdict[str, list[str]] = defaultdict(list)
@@ -96,16 +99,17 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         if not is_omitted or plan.scored_indices:
             reference_tasks = []
             if supports_discriminant(plan, component) and measurement:
+                tasks += fit.build_tasks(candidate_keys) if fit else []
                 reference_tasks = _build_reference_tasks(measurement, check, outlier_key, candidate_keys)
             other_names = list(candidate_keys if reference_tasks else ())
-            preparer = InputPreparer(plan, rules, alignment, outlier_key, component, other_names)
+            preparer = InputPreparer(plan, rules, alignment, outlier_key, component, other_names, bool(fit))
             tasks += [*reference_tasks, *_build_scoring_tasks(preparer, rules, reference_tasks)]
             objective_keys.append(tasks[-1].key)
         if is_omitted:
             reads = _list_model_reads([BASE_INDEX], component)
             output_tasks.append(Task(publish_key, partial(_copy_base_tensors, sources), reads))
             continue
-        keys = tasks[-1].dependencies[:2]
+        keys = tasks[-1].dependencies[:2] + (fit.list_candidate_keys(component) if fit else ())
         for key, select in _list_outputs(plan, component, sources, has_change).items():
             parts = _build_output_tasks(plan, component, key, select, keys)
             if parts[0].key != key:
@@ -113,6 +117,7 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
             output_tasks += parts
             side_keys[key.partition("/")[0]].append(key)
         candidate_keys |= dict.fromkeys(component.tensor_names, keys)
+    objective_keys = fit.replace_objective_keys(objective_keys) if fit else objective_keys
     function = partial(apply_guard, plan, outlier_key, objective_keys)
     tasks.append(Task(GUARD_KEY, function, dependencies=(*objective_keys, outlier_key)))
     choice = Task(CHOICE_KEY, lambda context: {})
@@ -297,8 +302,8 @@ def _read_choice(context: TaskContext) -> Arrays:
 def _read_chosen_candidate(
     keys: Sequence[str], select: Callable[[Arrays], Arrays], context: TaskContext
 ) -> Arrays:
-    is_aligned = bool(context.get_result(CHOICE_KEY))
-    return select((is_aligned and context.get_result(keys[-1])) or context.get_result(keys[0]))
+    ordered_keys = keys[::-1] if context.get_result(CHOICE_KEY) else keys[:1]
+    return select(next(filter(None, map(context.get_result, ordered_keys)), {}))
 
 
 def _select_tensors(prefix: str, sources: dict[str, str], candidate: Arrays) -> Arrays:

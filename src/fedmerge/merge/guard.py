@@ -25,7 +25,7 @@ from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.preparation import InputPreparer
 from fedmerge.merge.quantized_outputs import quantize_candidate
 
-_MEAN_PREFIX = "plain_mean/"
+MEAN_PREFIX = "plain_mean/"
 
 
 @dataclass(frozen=True)
@@ -51,7 +51,7 @@ class ComponentGuard:
         proposals = [objective.solution, objective.compute_mean()]
         if self.is_aligned:
             unaligned = context.get_result(unaligned_key)
-            proposals += [self._get_tensors(unaligned, prefix) for prefix in (WEIGHT_PREFIX, _MEAN_PREFIX)]
+            proposals += [self._get_tensors(unaligned, prefix) for prefix in (WEIGHT_PREFIX, MEAN_PREFIX)]
         values = [objective.evaluate_proposal(tensors) for tensors in proposals]
         index = min(range(len(values)), key=values.__getitem__)
         self.check_range(inputs, proposals[index], values)
@@ -60,12 +60,14 @@ class ComponentGuard:
             tensors, changes, value = proposals[index], {}, values[index]  # It stays below the plain mean.
         objectives = [value, values[-2] if self.is_aligned else value, values[-1]]
         objectives += [objective.evaluate(self._read_model(context, i)) for i in inputs.plan.scored_indices]
-        needs_mean = not self.is_aligned and self.preparer.has_moved_units(context)
+        needs_mean = not self.is_aligned and (
+            self.preparer.keeps_mean or self.preparer.has_moved_units(context)
+        )
         return {
             "objectives": np.array(objectives),
             **{WEIGHT_PREFIX + name: a for name, a in (tensors | objective.side_tensors).items()},
             **changes,
-            **{_MEAN_PREFIX + name: array for name, array in proposals[1].items() if needs_mean},
+            **{MEAN_PREFIX + name: array for name, array in proposals[1].items() if needs_mean},
             **compute_mean_step(inputs, self.preparer.component),
         }
 

@@ -56,8 +56,13 @@ class InputPreparer:
         outlier_key: str,
         component: Component,
         other_names: Sequence[str] = (),
+        keeps_mean: bool = False,
     ) -> None:
-        """The component's term also depends on the unit order of the tensors ``other_names``."""
+        """The component's term also depends on the unit order of the tensors ``other_names``.
+
+        With ``keeps_mean``, another task reads the plain unaligned mean even if no unit moved.
+        """
+        self.keeps_mean = keeps_mean
         self.plan, self.component, self.outlier_key = plan, component, outlier_key
         self._rules, self._alignment = rules, alignment
         self._groups = get_tensor_groups(

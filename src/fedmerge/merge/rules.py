@@ -7,6 +7,7 @@ from fedmerge.merge.alignment.parameters import AlignmentParameters
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.classifier.parameters import ClassifierParameters
+from fedmerge.merge.independent_starts.parameters import FitParameters
 from fedmerge.merge.outliers.parameters import OutlierParameters
 from fedmerge.merge.rare_buffers import withhold_rare_buffers
 from fedmerge.merge.reference.parameters import ReferenceParameters
@@ -19,6 +20,7 @@ class MergeRules:
     classifier_parameters: ClassifierParameters = field(default_factory=ClassifierParameters)
     outlier_parameters: OutlierParameters = field(default_factory=OutlierParameters)
     reference_parameters: ReferenceParameters = field(default_factory=ReferenceParameters)
+    fit_parameters: FitParameters = field(default_factory=FitParameters)
     keeps_trained_rows: bool = True
 
     def withhold_buffers(self, inputs: AlignedInputs, names: Sequence[str]) -> AlignedInputs:

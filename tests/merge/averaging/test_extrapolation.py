@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from scipy.optimize import brentq
 
 from fedmerge.formats.spec import LayerSpec, ModelSpec
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION
@@ -36,13 +37,35 @@ def extrapolate_weight(weight, base_weight, moment, factor=1.0):
     return weight + factor * change @ np.linalg.inv(damped[columns, columns])
 
 
+def limit_step(evaluate, mean, solution, step):
+    """Return 0.95 of the multiple of ``step`` at which ``evaluate`` is that of ``mean``; at most ``step``."""
+
+    def compute_excess(fraction):
+        return evaluate(solution + fraction * step) - evaluate(mean)
+
+    if compute_excess(1 / 0.95) <= 0:
+        return step
+    return 0.95 * brentq(compute_excess, 1e-6, 1 / 0.95) * step if compute_excess(1e-6) < 0 else 0 * step
+
+
+def extrapolate_solution(dense, solution, base_weight, moment, factor=1.0):
+    """Return the weight of a layer without a BatchNorm. A bias keeps the outputs' mean."""
+    weight = solution[:, : base_weight.shape[1]]
+    step = extrapolate_weight(weight, base_weight, moment, factor) - weight
+    if solution.shape != weight.shape:
+        step = np.c_[step, -step @ dense.mean[:-1]]
+    if factor > 0:
+        step = limit_step(dense.evaluate, dense.compute_mean(), solution, step)
+    return weight + step[:, : weight.shape[1]]
+
+
 @pytest.mark.parametrize("has_bias", [True, False])
 def test_linear_layer_matches_the_dense_reference(has_bias):
     spec = create_linear_spec(has_bias=has_bias)
     members, base = create_round(spec)
     dense, merged = DenseLayer(members, EQUAL_SHARES, has_base=True), merge_with_base(spec, members, base)
     moment = dense.covariance if has_bias else dense.second_moments.mean(axis=0)
-    expected = extrapolate_weight(dense.solve()[:, :7], base["weight"], moment)
+    expected = extrapolate_solution(dense, dense.solve(), base["weight"], moment)
     np.testing.assert_allclose(merged["weight"], expected, atol=1e-3)
     if has_bias:
         np.testing.assert_allclose(fold_tensors(merged) @ dense.mean, dense.solve() @ dense.mean, atol=1e-3)
@@ -58,9 +81,21 @@ def test_disagreement_shortens_the_change_of_a_first_layer_with_few_samples(comm
     noise_share = min(changes.var(axis=0, ddof=1).sum() / 3 / np.square(changes.mean(axis=0)).sum(), 1)
     dense = DenseLayer(members, EQUAL_SHARES, has_base=True)
     weight = noise_share * dense.compute_mean() + (1 - noise_share) * dense.solve()
-    expected = extrapolate_weight(weight[:, :7], base["weight"], dense.covariance, 1 - 2 * noise_share)
+    expected = extrapolate_solution(dense, weight, base["weight"], dense.covariance, 1 - 2 * noise_share)
     merged = merge_with_base(spec, members, base, sample_count)
     np.testing.assert_allclose(merged["weight"], expected, atol=1e-3)
+
+
+def test_members_that_disagree_more_than_they_move_get_the_whole_extrapolation():
+    spec = create_linear_spec()
+    members, _ = create_round(spec)
+    dense = DenseLayer(members, EQUAL_SHARES, has_base=True)
+    base = {
+        "weight": np.float32(dense.solve()[:, :7] - 0.02),
+        "bias": np.zeros(len(dense.solve()), np.float32),
+    }
+    expected = extrapolate_weight(dense.solve()[:, :7], base["weight"], dense.covariance)
+    np.testing.assert_allclose(merge_with_base(spec, members, base)["weight"], expected, atol=1e-3)
 
 
 def test_batch_norm_gets_the_members_output_statistics_after_the_extrapolation():
@@ -95,7 +130,7 @@ def test_later_layers_approach_the_plain_mean_as_the_members_norms_grow(base_sca
     assert ratio > 1.5
     factor = 1 if is_first_layer else ratio**2
     dense = DenseLayer(members, EQUAL_SHARES, has_base=True, damping_factor=factor)
-    expected = extrapolate_weight(dense.solve()[:, :7], base["weight"], dense.covariance, 1 / factor)
+    expected = extrapolate_solution(dense, dense.solve(), base["weight"], dense.covariance, 1 / factor)
     np.testing.assert_allclose(merge_with_base(spec, members, base)["weight"], expected, atol=1e-3)
 
 

@@ -49,9 +49,7 @@ class BackboneBuilder:
                 values.append(self.tensors[str(attributes[0])])
                 continue
             with np.errstate(all="ignore"):
-                values.append(
-                    interpreter._apply_operator(operator, [values[i] for i in operands], attributes)
-                )
+                values.append(interpreter.apply_operator(operator, [values[i] for i in operands], attributes))
         return values[-1] + np.float32(0)
 
 
@@ -140,7 +138,7 @@ def test_unread_tokens_are_not_multiplied_and_a_softmax_is_one_pass(attention, m
     batch, calls = attention.generator.standard_normal(attention.shapes[0], np.float32), []
     expected, apply_operator, compute_outputs = (
         attention.compute_expected_features(batch),
-        interpreter._apply_operator,
+        interpreter.apply_operator,
         FusedOperations.compute_outputs,
     )
 
@@ -152,7 +150,7 @@ def test_unread_tokens_are_not_multiplied_and_a_softmax_is_one_pass(attention, m
         calls.append(("fused", math.prod(inputs[0].shape[:-1])))
         return compute_outputs(fused, inputs)
 
-    monkeypatch.setattr(interpreter, "_apply_operator", record_operator)
+    monkeypatch.setattr(interpreter, "apply_operator", record_operator)
     monkeypatch.setattr(FusedOperations, "compute_outputs", record_fused_operations)
     np.testing.assert_array_equal(attention.compute_features(batch), expected, strict=True)
     assert [row_count for operator, row_count in calls if operator == "matmul"] == [2, 140, 140, 2, 2, 2]

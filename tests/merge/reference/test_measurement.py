@@ -8,6 +8,7 @@ from fedmerge import Update, merge_updates
 from fedmerge.client.blinding import blind_update
 from fedmerge.formats import reference
 from fedmerge.formats.update_schema import UNBLINDED_PREFIX
+from fedmerge.merge import builder
 from fedmerge.merge.classifier import layer
 from fedmerge.merge.classifier.measurement import measure_move
 from fedmerge.merge.reference import tasks as reference_tasks
@@ -88,7 +89,8 @@ def test_second_version_is_calibrated():
 
 
 @pytest.mark.parametrize("has_base", [False, True])
-def test_measurement_changes_only_the_classifier(has_base):
+def test_measurement_changes_only_the_classifier(has_base, monkeypatch):
+    monkeypatch.setattr(builder, "create_backbone_fit", lambda *_: None)  # It also needs the spec's backbone.
     trained = train_round(has_base)
     predicted, measured = (merge_round(trained, has_backbone).tensors for has_backbone in (False, True))
     changed_names = {name for name in measured if not np.array_equal(measured[name], predicted[name])}

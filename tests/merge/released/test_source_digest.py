@@ -9,7 +9,7 @@ from pathlib import Path
 from fedmerge.merge import released
 
 SOURCE_DIGEST = "cc424aa03203b01b5ecb8582d37e0be011d3cccdd1392bced7b1b0e021795d81"
-ALGORITHM_4_SOURCE_DIGEST = "82c57baf46efe89584118b8edcac4fd9f3369a593c4cda0e6ba65ad9c785cdf9"
+ALGORITHM_4_SOURCE_DIGEST = "5e450392a005bc8440cc7265e041fb1eaacd694cbe468a18f0ae6dbcabd96b4d"
 
 
 def compute_source_digest(is_algorithm_4=False):

@@ -1,8 +1,8 @@
 """Continues a hidden layer's merged change along the inputs that vary little.
 
 Local training converges along inputs of high variance, and stops early along the others. The merge cancels
-the members' noise, so it can go further there than any member could, unless too much noise remains. See
-journal/design/extrapolation.md.
+the members' noise, so it can go further there than any member could, unless too much noise remains. Members
+that have converged agree, so the uploads leave no margin for that. See journal/design/extrapolation.md.
 """
 
 import math
@@ -18,6 +18,9 @@ from fedmerge.merge.graph import BASE_INDEX
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector
 from fedmerge.merge.parallel import list_row_blocks
 from fedmerge.merge.shares import get_size_class
+
+_SAFETY_FACTOR = 0.95
+"""Leaves a part of the margin for rounding, and for a solver that stopped early."""
 
 
 def estimate_noise_share(inputs: AlignedInputs, layer: LayerSpec) -> float:
@@ -64,3 +67,11 @@ def compute_extrapolation(folded: FoldedLayer, matrix: Array, moments: Moments, 
     if folded.has_free_bias:
         step[:, -1] = -multiply_vector(step, moments.mean)
     return step
+
+
+def compute_admissible_fraction(curvature: float, slope: float, margin: float) -> float:
+    """Return nearly the largest t in [0, 1] with t² ``curvature`` - 2 t ``slope`` ≤ ``margin``."""
+    if not curvature > 0:
+        return 1.0
+    root = (slope + math.sqrt(slope * slope + curvature * max(margin, 0.0))) / curvature
+    return min(_SAFETY_FACTOR * root, 1.0)

@@ -3,10 +3,10 @@
     ρ Σ n_k ‖W - T_k‖²_k + (1 - ρ) Σ n_k (‖W - T‖²_k + ‖T - T_k‖²_k) + ρ² D + the activation penalty
 
 with ‖X‖²_k = tr(G_k X A_k Xᵀ). The *targets* T_k and T are the inputs and their plain mean, each plus the
-extrapolation. The *trust* ρ falls from 1 if the first sum's minimum lies far outside the inputs, or fits
-their noise. D is what that minimum gains over T. Without it, a worse unit order could score lower, since it
-spreads the inputs, which raises ρ, and lets one matrix fit their unrelated factors. A layer without
-corrections has only the first sum.
+extrapolation, as far as the uploads admit it. The *trust* ρ falls from 1 if the first sum's minimum lies far
+outside the inputs, or fits their noise. D is what that minimum gains over T. Without it, a worse unit order
+could score lower, since it spreads the inputs, which raises ρ, and lets one matrix fit their unrelated
+factors. A layer without corrections has only the first sum.
 """
 
 import numpy as np
@@ -14,7 +14,11 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.merge.averaging.activation_scale import ActivationTarget
-from fedmerge.merge.averaging.extrapolation import compute_extrapolation, estimate_noise_share
+from fedmerge.merge.averaging.extrapolation import (
+    compute_admissible_fraction,
+    compute_extrapolation,
+    estimate_noise_share,
+)
 from fedmerge.merge.averaging.factors import Factor, InverseFactor
 from fedmerge.merge.averaging.folding import FoldedLayer
 from fedmerge.merge.averaging.inputs import AlignedInputs
@@ -67,27 +71,26 @@ class KroneckerLayer:
         self._offset *= np.float32(self._trust)
         self._target = self._mean
         self._constant = self._trust * self._objective.compute_gain(self._offset) if is_hidden else 0.0
+        has_activation_term = (
+            is_hidden and parameters.activation_scale and (batch_norm or not has_shared_base)
+        )
+        self._activations = self._pool_activations() if has_activation_term and not removes_classes else None
+        self._mean_value: float | None = None
         if has_shared_base:
             factor = parameters.extrapolation_factor * (1 - 2 * noise_share) / damping_factor
             self._target = compute_extrapolation(
                 folded, self._mean + self._offset, factors.pooled_moments, factor
             )
+            if factor > 0 and parameters.limits_extrapolation:
+                self._limit_extrapolation(self._target)
             self._target += self._mean
-        has_activation_term = (
-            is_hidden and parameters.activation_scale and (batch_norm or not has_shared_base)
-        )
-        self._activations = self._pool_activations() if has_activation_term and not removes_classes else None
 
     def evaluate(self, tensors: Arrays) -> float:
         matrix = self._folded.fold_tensors(tensors)
-        value = self._constant + self._objective.evaluate(
-            subtract_matrices(matrix, self._target), self._trust
-        )
-        if self._activations:
-            value += self._activations.compute_penalty(
-                matrix, self._folded, self._parameters.activation_penalty
-            )
-        return value
+        if self._mean_value is not None and np.array_equal(matrix, self._mean):
+            return self._mean_value
+        value = self._objective.evaluate(subtract_matrices(matrix, self._target), self._trust)
+        return self._constant + value + self._compute_penalty(matrix)
 
     def compute_mean(self) -> Arrays:
         return self._folded.unfold(self._mean, self._factors.pooled_moments.mean)
@@ -100,6 +103,25 @@ class KroneckerLayer:
         if self._activations:
             matrix = self._activations.match(matrix, folded)
         return folded.unfold(matrix, self._factors.pooled_moments.mean)
+
+    def _compute_penalty(self, matrix: Array) -> float:
+        weight = self._parameters.activation_penalty
+        return self._activations.compute_penalty(matrix, self._folded, weight) if self._activations else 0.0
+
+    def _limit_extrapolation(self, extrapolation: Array) -> None:
+        """Shorten E in place, so that the solution stays as near to the uploads as their plain mean is.
+
+        The solver's X has H X = B, so J₀(W̄ + ρ X + t E) - J₀(W̄) = t² ⟨E, H E⟩ - 2 t (1 - ρ) ⟨E, B⟩ - (2 - ρ)
+        ⟨ρ X, B⟩. The solution also saves the plain mean's activation penalty.
+        """
+        objective, trust, penalty = self._objective, self._trust, self._compute_penalty(self._mean)
+        curvature, gain = objective.compute_squared_norm(extrapolation), objective.compute_gain(extrapolation)
+        margin = (2 - trust) * objective.compute_gain(self._offset) + penalty
+        fraction = compute_admissible_fraction(curvature, (1 - trust) * gain, margin)
+        extrapolation *= np.float32(fraction)
+        # The guard scores the plain mean, which would otherwise repeat the product with H.
+        distance = fraction * (fraction * curvature + 2 * trust * gain)
+        self._mean_value = self._constant + max(objective.center_value + distance, 0.0) + penalty
 
     def _project_member(self, index: int) -> tuple[Array, Array]:
         """Return W_k V_kᵀ and U_k W_k, and record the member's output statistics from the same products."""

@@ -29,6 +29,8 @@ class AveragingParameters:
     """The trust falls if the solution's squared distance from the plain mean exceeds this multiple of the
     inputs' variance. At 2, that is the mean squared distance between two inputs."""
     extrapolation_factor: float = 1.0
+    limits_extrapolation: bool = True
+    """Whether the extrapolation ends where the layer is as far from the uploads as their plain mean."""
     min_samples_per_weight: int = 16
     """With fewer, the disagreement between inputs counts as noise, and shortens the first layer's change."""
 

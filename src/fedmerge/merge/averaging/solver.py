@@ -111,7 +111,7 @@ class KroneckerObjective:
         ``center`` is the members' mean with the weights g_k a_kᵀ, so the elementwise term adds nothing to B,
         and ``elementwise_value`` to J(W₀). ``project_member(k)`` returns W_k V_kᵀ and U_k W_k.
         """
-        self._center, self._center_value = center, elementwise_value
+        self._center, self.center_value = center, elementwise_value
         self.member_variance = elementwise_value
         self._right_side = np.zeros(center.shape, np.float32)
         self._stacks: list[FactorStack] = []
@@ -143,7 +143,7 @@ class KroneckerObjective:
             stack.expand_right(weighted_right, add_to=self._right_side[rows])
             return dot_all(weighted_right, right[rows])
 
-        self._center_value += self._sum_over_rows(add_rows) + dot_all(weighted_left, left)
+        self.center_value += self._sum_over_rows(add_rows) + dot_all(weighted_left, left)
         stack.expand_left(weighted_left, add_to=self._right_side)
 
     def _sum_over_rows(self, compute_term: Callable[[slice], float]) -> float:
@@ -186,7 +186,7 @@ class KroneckerObjective:
 
     def evaluate(self, offset: Array, trust: float) -> float:
         """Return J(W₀) - 2 ``trust`` ⟨X, B⟩ + ⟨X, H X⟩ for X = ``offset``. At 1, it is J(W₀ + X)."""
-        value = self._center_value
+        value = self.center_value
         if offset.any():
             value += self.compute_squared_norm(offset) - 2 * trust * self.compute_gain(offset)
         return max(value, 0.0)
@@ -205,7 +205,7 @@ class KroneckerObjective:
         X is ``solution``, which starts as 0. The iteration yields after each step, and stops after one that
         lowers J by less than the fraction ``tolerance``.
         """
-        residual, value = self._right_side.copy(), self._center_value
+        residual, value = self._right_side.copy(), self.center_value
         direction, previous_norm = np.zeros(solution.shape, np.float32), np.inf
         product = np.empty_like(solution)  # The preconditioned residual, and then H · direction.
 

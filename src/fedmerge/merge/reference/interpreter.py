@@ -123,10 +123,10 @@ def find_ancestors(backbone: Backbone, indices: Collection[int]) -> set[int]:
 
 def _run_operation(operation: Operation, values: Mapping[int, Array]) -> Array:
     operator, operands, attributes = operation
-    return np.asarray(_apply_operator(operator, [values[item] for item in operands], attributes), np.float32)
+    return np.asarray(apply_operator(operator, [values[item] for item in operands], attributes), np.float32)
 
 
-def _apply_operator(operator: str, operands: Sequence[Array], attributes: Sequence[int]) -> Array:
+def apply_operator(operator: str, operands: Sequence[Array], attributes: Sequence[int]) -> Array:
     first = operands[0]
     match operator:
         case "reshape":

@@ -42,7 +42,9 @@ from fedmerge.merge.reference.distribution import (
 from fedmerge.merge.reference.interpreter import Interpreter
 from fedmerge.merge.reference.packed_weights import WeightPacker
 
-_DISTRIBUTION_KEY = "reference/distribution"
+DISTRIBUTION_KEY = "reference/distribution"
+REFINED_BATCHES_KEY = "refined_batches"
+"""If the result of that task has this array, it replaces the default batches."""
 _SECONDS_PER_COST = 5e-11
 _TASK_SECONDS = 1.0
 _MAX_PART_COUNT = 128
@@ -129,7 +131,7 @@ class ForwardPasses:
 
     def build_shared_tasks(self) -> list[Task]:
         task = Task(
-            _DISTRIBUTION_KEY, self._pool_distribution, (*self._distribution_reads,), (self._outlier_key,)
+            DISTRIBUTION_KEY, self._pool_distribution, (*self._distribution_reads,), (self._outlier_key,)
         )
         return [task] if task.reads else []
 
@@ -213,12 +215,12 @@ class ForwardPasses:
     def list_batch_sources(self) -> tuple[tuple[TensorReference, ...], tuple[str, ...]]:
         """Return the reads and the dependencies of ``create_batches``."""
         reads = (TensorReference(REFERENCE_INDEX, INPUTS_KEY),) if self._plan.reference_inputs else ()
-        keys = (self._file_key, _DISTRIBUTION_KEY if self._distribution_reads else None)
+        keys = (self._file_key, DISTRIBUTION_KEY if self._distribution_reads else None)
         return reads, tuple(filter(None, keys))
 
     def create_batches(self, context: TaskContext, batches: Sequence[int]) -> tuple[int, list[Array]]:
         """Return the index of the operation at which the reference inputs enter, and the ``batches``."""
-        distribution = context.get_result(_DISTRIBUTION_KEY) if self._distribution_reads else {}
+        distribution = context.get_result(DISTRIBUTION_KEY) if self._distribution_reads else {}
         if (file := self._plan.reference_inputs) and (
             not self._file_key or context.get_result(self._file_key)
         ):
@@ -311,6 +313,8 @@ class ForwardPasses:
         return tuple(reads), tuple(result_keys)
 
     def _create_default_batch(self, distribution: Arrays, index: int) -> Array:
+        if REFINED_BATCHES_KEY in distribution:
+            return np.asarray(distribution[REFINED_BATCHES_KEY][index])
         if "input_scale" in distribution:
             batch = create_synthetic_batch(self._shapes[0], index)
             return np.asarray(distribution["input_mean"] + distribution["input_scale"] * batch)

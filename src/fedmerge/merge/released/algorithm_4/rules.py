@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.classifier.parameters import ClassifierParameters
+from fedmerge.merge.independent_starts.parameters import FitParameters
 from fedmerge.merge.outliers.parameters import OutlierParameters
 from fedmerge.merge.reference.parameters import ReferenceParameters
 from fedmerge.merge.released.algorithm_4.classifier import merge_classifier
@@ -14,7 +15,8 @@ from fedmerge.merge.released.algorithm_4.coverage import measure_coverage
 from fedmerge.merge.released.algorithm_4.estimation import estimate_classes
 from fedmerge.merge.rules import MergeRules
 
-_AVERAGING_PARAMETERS = AveragingParameters(min_mean_step_change_count=0)
+_AVERAGING_PARAMETERS = AveragingParameters(min_mean_step_change_count=0, limits_extrapolation=False)
+_FIT_PARAMETERS = FitParameters(is_enabled=False)
 _OUTLIER_PARAMETERS = OutlierParameters(withholds_statistics=False)
 _CLASSIFIER_PARAMETERS = ClassifierParameters(
     merge_classifier=merge_classifier,
@@ -38,6 +40,7 @@ class Algorithm4Rules(MergeRules):
     parameters: AveragingParameters = _AVERAGING_PARAMETERS
     outlier_parameters: OutlierParameters = _OUTLIER_PARAMETERS
     reference_parameters: ReferenceParameters = _REFERENCE_PARAMETERS
+    fit_parameters: FitParameters = _FIT_PARAMETERS
     keeps_trained_rows: bool = False
 
     def withhold_buffers(self, inputs: AlignedInputs, names: Sequence[str]) -> AlignedInputs:
