@@ -139,6 +139,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Merges that run out of memory](design/merge-memory.md)
 - [Results in files](design/result-files.md)
 - [Storing a model without collecting it](design/distributed-outputs.md)
+- [The serial time around a merge's tasks](design/merge-latency.md)
 - [Cost and assignment kernels](design/alignment-kernels.md)
 - [Averaging: one pass, a fixed-order GEMM, and the cost of the solver](design/averaging-speed.md)
 - [The CPU time of a Kronecker layer: int16 products, triangles and streaming](design/int16-solver.md)

@@ -193,6 +193,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A node of an earlier release started on data that it damages](earlier-release-damages-newer-data.md)
 - [A token's lifetime differed from what the operator typed](expiry-differs-from-the-command.md)
 - [Stores' libraries misread the export](export-misread-by-transformers.md)
+- [The loss of a coordinator's zone could discard or delay the whole merge](failover-repeats-merge.md)
 - [Four faults of the callbacks' new rules](faults-of-the-callbacks-new-evidence.md)
 - [Features were accepted during an upgrade](feature-checks-read-cached-nodes.md)
 - [`MergeStrategy` ignored the reference inputs of a large backbone](flower-ignores-reference-inputs.md)

@@ -57,6 +57,8 @@ machines, starting with the burst also raised the peak memory from 3.3 to 4.3 GB
 
 ## Left
 
+[merge-latency.md](merge-latency.md) continues from here.
+
 1. Repeat the pairs above at least three times, also with `--traffic uneven`. If bursts stay slower, start only when few bytes remain.
 2. The classifier's task takes 5 to 10 s on about 2 cores, and a late member's classifier arrives last. It decides the late case.
 3. In two ViT bursts a layer waited 8 to 9 s for chunks on another node. Whether its replicas or its task were misplaced is not known.
