@@ -21,6 +21,26 @@ occupy the event loop that holds the lease, and a successor repeats them.
 a second implementation of a cryptographic function, without the CPU's instructions for it. The library must first reproduce a digest of `hashlib`; without one, the
 coordinator collects the model as before.
 
+## Measurements
+
+At full size, storing took 2.4 and 3.3 s after the last task in two rounds, and 3.9 s with a zone lost. Before, it took 4.0 to 4.9 s in three rounds on other machines, with slower
+uploads. So the gain is about 1.5 s, it is not isolated, and the limit of 0.9 s is not reached.
+
+Nine nodes on one machine, each with a link of 145 MB/s and 30 ms between zones, merged five ViT-B updates. Old and new alternated, at a load of 45 to 150 on 32 cores, so the bytes are
+more reliable than the times. The new runs also have [the other changes](merge-latency.md).
+
+| | Collected | Distributed |
+| --- | --- | --- |
+| Sent by the busiest node while storing, MB | 497 | 277, 234, 296, 259 |
+| Received by the coordinator from the seal on, MB | 1,262, 1,035 | 653, 511, 491, 447, 388 |
+| Storing, s, at a load of 45 to 85 | 4.6 | 7.5, 3.2 |
+| Storing, s, on a machine that was loaded more | 26.6, 21.8, 21.3 | 12.7, 6.8, 7.5 |
+
+The run of 7.5 s at the lower load kept no log, and is unexplained. In the slow collected runs, delegated chunks timed out and the coordinator sent them itself.
+
+What remains is serial: the classifier's 122 MB leave one node (0.85 s), the object's marker takes two requests to the metadata store, and the two other replicas follow.
+A classifier that is computed in blocks on several nodes would shorten the first step, and one phase would hide the second.
+
 ## What failed
 
 A fixed timeout of 8 s per command. On a machine at a load of 110, all nodes were slow, 18 of 41 chunks timed out together, and the coordinator then sent their replicas alone.
