@@ -33,9 +33,12 @@ The product, on a seed that served no tuning:
 | `small-images-vit` | 46.8 / 59.8 / 62.1 / 64.4 | 46.8 / 59.4 / 61.9 / 64.3 | 0.87 |
 | `shelf-vit` | 18.7 / 38.7 / 54.1 / 61.5 | 18.7 / 38.7 / 54.1 / 61.8 | 0.97 |
 
-In `small-images-cnn` and the multi-label, embedding and ArcFace tasks, every layer had t = 1, so their models are unchanged.
+In `small-images-cnn` and the multi-label, embedding and ArcFace tasks, every layer had t = 1, so their models are unchanged. So had `shelf-resnet`.
+The detector, with a mean t of 0.86, changed by -4.2 to +2.2 points on seeds 100 to 109: -0.5 on average, with a standard error of 0.7.
 
-The rest of E is dropped, and does not go into the next starting point: that cost at most 0.2 point in exchange 4.
+A merge of 30 inputs with three layers of width 1,024 took 6.1, 6.8 and 6.9 CPU seconds with the limit, and 6.4, 6.7 and 7.0 without it, in alternating runs.
+
+The rest of E is dropped, and does not go into the next starting point: that cost the classifiers at most 0.2 point in exchange 4.
 
 ## What remains for promise 5
 
