@@ -78,7 +78,7 @@ async def test_only_descriptors_that_were_not_prefetched_are_read_after_the_seal
     )
     upload_ids = [item.upload_id for item in request.inputs]
     cache.prefetch_summaries(upload_ids[:2])
-    cache.prefetch_summaries(["deleted-upload", *upload_ids[:5]])
+    cache.prefetch_summaries(upload_ids[:5])
     await wait_until_async(lambda: decode.call_count == 5)
     assert await load_job(*open_round, summary_cache=cache) == expected
     assert decode.call_count == 6
@@ -86,6 +86,15 @@ async def test_only_descriptors_that_were_not_prefetched_are_read_after_the_seal
     cache.prefetch_summaries([])  # The next round has opened.
     await load_job(*open_round, summary_cache=cache)
     assert decode.call_count == 12
+
+
+@pytest.mark.anyio
+async def test_failed_prefetch_does_not_fail_the_job(open_round):
+    node, name, _ = open_round
+    cache = SummaryCache(node, name)
+    cache.prefetch_summaries(["deleted-upload"])
+    await cache._prefetch
+    assert await load_job(*open_round, summary_cache=cache) == await load_job(*open_round)
 
 
 def test_summary_has_the_digests_of_every_block():

@@ -1,17 +1,20 @@
 """Reads the descriptors of a round's accepted uploads, during the round instead of after its seal."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 
 from fedmerge.concurrency import cancel_tasks, run_for_each, run_paced_computation
 from fedmerge.errors import FedmergeError
 from fedmerge.formats.digest import DescriptorSummary
+from fedmerge.metadata.paging import split_into_pages
+from fedmerge.metadata.store import Entry
 from fedmerge.node.context import NodeContext
 from fedmerge.rounds.keys import FederationKeys
 
-_READ_CONCURRENCY = 40  # Bounds the descriptors in memory, and the wait of the node's other reads.
-_PREFETCH_CONCURRENCY = 10  # The node's other reads are then those of uploads, which members wait for.
+_PAGE_CONCURRENCY = 5  # Bounds the descriptors in memory.
+_PREFETCH_PAGE_CONCURRENCY = 2  # The store then also serves uploads, which members wait for.
 
 
 class SummaryCache:
@@ -19,6 +22,7 @@ class SummaryCache:
 
     def __init__(self, node: NodeContext, federation_name: str) -> None:
         self._node = node
+        self._store = node.repository.store
         self._name = federation_name
         self._summaries: dict[str, DescriptorSummary] = {}
         self._missing_ids: set[str] = set()
@@ -37,28 +41,46 @@ class SummaryCache:
     async def load_summaries(self, upload_ids: Collection[str]) -> dict[str, DescriptorSummary]:
         await self.stop_prefetch()
         summaries = {key: self._summaries[key] for key in upload_ids if key in self._summaries}
-
-        async def load_summary(upload_id: str) -> None:
-            summaries[upload_id] = await self._read_summary(upload_id)
-
-        await run_for_each(load_summary, set(upload_ids) - summaries.keys(), _READ_CONCURRENCY)
+        await self._read_summaries(
+            set(upload_ids) - summaries.keys(), summaries.__setitem__, _PAGE_CONCURRENCY
+        )
         self._summaries |= summaries
         return summaries
 
     async def _read_missing_summaries(self) -> None:
-        async def prefetch_summary(upload_id: str) -> None:
-            with suppress(FedmergeError):  # ``load_summaries`` repeats the read.
-                self._summaries[upload_id] = await self._read_summary(upload_id)
+        def add_summary(upload_id: str, summary: DescriptorSummary) -> None:
+            self._summaries[upload_id] = summary
             self._missing_ids.discard(upload_id)
 
-        while self._missing_ids:
-            await run_for_each(prefetch_summary, list(self._missing_ids), _PREFETCH_CONCURRENCY)
+        with suppress(FedmergeError):  # ``load_summaries`` repeats the read.
+            while self._missing_ids:
+                await self._read_summaries(self._missing_ids, add_summary, _PREFETCH_PAGE_CONCURRENCY)
 
-    async def _read_summary(self, upload_id: str) -> DescriptorSummary:
-        key = FederationKeys(self._name).get_descriptor_key(upload_id)
-        if (entry := await self._node.repository.read_entry(key.path)) is None:  # Offloaded or deleted.
-            descriptor = await self._node.read_descriptor(self._name, upload_id)
-            return await run_paced_computation(lambda: DescriptorSummary.from_descriptor(descriptor))
-        return await run_paced_computation(
-            lambda: DescriptorSummary.decode_stored(key.decode_json(entry.value))
-        )
+    async def _read_summaries(
+        self,
+        upload_ids: Iterable[str],
+        add_summary: Callable[[str, DescriptorSummary], None],
+        concurrency: int,
+    ) -> None:
+        """Single reads would share one request at a time with the node's other reads, and delay those."""
+        keys = {
+            upload_id: FederationKeys(self._name).get_descriptor_key(upload_id) for upload_id in upload_ids
+        }
+        ids_by_path = {key.path: upload_id for upload_id, key in keys.items()}
+
+        def decode_summary(upload_id: str, entry: Entry) -> DescriptorSummary:
+            return DescriptorSummary.decode_stored(keys[upload_id].decode_json(entry.value))
+
+        async def read_summary(upload_id: str, entry: Entry | None) -> None:
+            if entry is None:  # The input was offloaded or deleted.
+                descriptor = await self._node.read_descriptor(self._name, upload_id)
+                summarize = partial(DescriptorSummary.from_descriptor, descriptor)
+            else:
+                summarize = partial(decode_summary, upload_id, entry)
+            add_summary(upload_id, await run_paced_computation(summarize))
+
+        async def read_page(paths: Sequence[str]) -> None:
+            items = zip(map(ids_by_path.__getitem__, paths), await self._store.get_many(paths), strict=True)
+            await run_for_each(lambda item: read_summary(*item), items, len(paths))
+
+        await run_for_each(read_page, split_into_pages(ids_by_path), concurrency)

@@ -124,7 +124,10 @@ class _Connection:
         self._has_parts.set()
 
     def send_message(self, command: messages.Command, arrays: Arrays | None = None) -> None:
-        self._parts += channel.encode_message(command, arrays)
+        self.send_parts(channel.encode_message(command, arrays))
+
+    def send_parts(self, parts: Iterable[bytes | memoryview]) -> None:
+        self._parts += parts
         self._has_parts.set()
 
     def end_body(self) -> None:
@@ -170,6 +173,7 @@ class CoordinatedRun:
         self._events: asyncio.Queue[tuple[str, _Event, Arrays]] = asyncio.Queue()
         self._deferred_events: deque[tuple[str, _Event, Arrays]] = deque()  # Until the scheduler exists.
         self._results: dict[str, Arrays] = {}
+        self._encoded_results: dict[str, tuple[Arrays, list[bytes | memoryview]]] = {}
         self._tables: dict[str, messages.ArrayTable] = {}  # Of the large results.
         self._collector = ResultCollector(partial(worker.fetch_result, run_id), self._find_inline_result)
         self._timeline = timeline
@@ -393,8 +397,16 @@ class CoordinatedRun:
                     holders[dependency] = holder
                 elif dependency not in connection.inline_keys:
                     connection.inline_keys.add(dependency)
-                    connection.send_message(messages.TaskResult(dependency), self._get_result(dependency))
+                    connection.send_parts(self._encode_result(dependency))
             connection.send_message(messages.RunTask(key, holders))
+
+    def _encode_result(self, key: str) -> list[bytes | memoryview]:
+        """Encode each result once: with 1,000 inputs, every worker needs hundreds of them at one time."""
+        result, cached = self._get_result(key), self._encoded_results.get(key)
+        if cached is None or cached[0] is not result:
+            parts = list(channel.encode_message(messages.TaskResult(key), result))
+            cached = self._encoded_results[key] = (result, parts)
+        return cached[1]
 
     async def _fetch_results(
         self, keys: Iterable[str], is_excluded: Callable[[str], bool] = lambda key: False
