@@ -155,6 +155,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [What limits a round's uploads and downloads](design/transfer-limits.md)
 - [Moving a node's bytes off its event loop](design/transfer-relays.md)
 - [A burst of 1,000 small uploads](design/small-uploads.md)
+- [Reading many small updates by layer](design/input-stripes.md)
 - [Long histories, many tensors and cold starts](design/edge-workloads.md)
 - [Timings of algorithm 1](design/algorithm-1-timings.md)
 - [Where a full-size round spends its time](design/round-time.md)
