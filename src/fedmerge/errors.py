@@ -47,7 +47,7 @@ class ConflictError(FedmergeError):
 
 
 class PreconditionRequiredError(ConflictError):
-    """The request needs a request id, which the SDK always sends."""
+    """The request needs a request id, because it could undo an earlier effect."""
 
     http_status = 428
 

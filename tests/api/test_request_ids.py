@@ -582,6 +582,29 @@ def test_upload_continues_after_its_id_has_expired(create_federation):
         assert federation.upload("a", seed=9, base_version=1)["a"].round == 2
 
 
+@pytest.mark.parametrize("has_arrived", [False, True])
+def test_upload_continues_after_a_failed_attempt_and_the_expiry_of_its_id(
+    create_federation, monkeypatch, has_arrived
+):
+    federation = create_federation()
+    federation.publish_round()
+    open_response = Endpoint.open_response
+
+    def fail_attempt(endpoint, method, *arguments):
+        if method == "GET":
+            return open_response(endpoint, method, *arguments)
+        monkeypatch.setattr(Endpoint, "open_response", open_response)
+        if has_arrived:
+            with open_response(endpoint, method, *arguments) as response:
+                response.read()
+        fill_request_log(federation)
+        raise ConnectionFailedError("cluster_unreachable", "No response arrived.")
+
+    monkeypatch.setattr(Endpoint, "open_response", fail_attempt)
+    assert federation.upload("a", seed=9, base_version=1)["a"].round == 2
+    assert federation.operator.get_status().accepted_members == ("a",)
+
+
 def test_expired_id_is_not_renewed_after_a_lost_response(create_federation, monkeypatch):
     federation = create_federation()
     federation.publish_round()

@@ -16,7 +16,7 @@ from urllib3 import BaseHTTPResponse
 
 from fedmerge.client.connection import Body, Endpoint, Result, create_tls_context
 from fedmerge.client.failover import EndpointSelector
-from fedmerge.errors import ConflictError, FedmergeError, UnavailableError
+from fedmerge.errors import ConflictError, FedmergeError, PreconditionRequiredError, UnavailableError
 from fedmerge.formats.credentials import Credentials
 from fedmerge.formats.schema import Schema
 from fedmerge.protocol.messages import (
@@ -214,15 +214,22 @@ class Transport:
     ) -> Result:
         """Call ``send_attempts`` with the headers that each attempt of one request must have."""
         route = ROUTES[route_name]
+        expiry: ConflictError | None = None
         while True:
-            headers = self._fetch_id_headers(route, path_parameters, timer) if route.subjects else {}
+            has_id = route.subjects and expiry is None
+            headers = self._fetch_id_headers(route, path_parameters, timer) if has_id else {}
             timer.has_unknown_outcome = False
             try:
                 return send_attempts(headers)
+            except PreconditionRequiredError as error:
+                raise expiry or error from None
             except ConflictError as error:
-                has_expired_unused = error.code == EXPIRED_CODE and not timer.has_unknown_outcome
-                if not (route.is_renewable and (error.code == SUPERSEDED_CODE or has_expired_unused)):
+                if not (route.is_renewable and error.code in (SUPERSEDED_CODE, EXPIRED_CODE)):
                     raise
+                # A new id could undo the rejection of an earlier attempt. The cluster refuses a request
+                # without an id in that case.
+                if error.code == EXPIRED_CODE and timer.has_unknown_outcome:
+                    expiry = error
 
     def _fetch_id_headers(
         self, route: Route, path_parameters: Mapping[str, str | int], timer: RetryTimer

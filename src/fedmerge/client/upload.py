@@ -99,10 +99,12 @@ def _send_file(
 
     def send_attempts(id_headers: Mapping[str, str]) -> None:
         before_send()
-        timer.is_cancelled = False  # The refusal of an earlier request id has cancelled it.
-        transfer_parts(
-            [partial(send_body, id_headers)], timer, on_progress, 0, byte_count, max_stream_count=1
-        )
+        try:
+            transfer_parts(
+                [partial(send_body, id_headers)], timer, on_progress, 0, byte_count, max_stream_count=1
+            )
+        finally:
+            timer.is_cancelled = False  # A refusal cancels it, and the request for the next id uses it too.
 
     transport.call_with_request_id(route_name, path_parameters, timer, send_attempts)
     return responses[-1]
