@@ -8,6 +8,7 @@ import pytest
 
 from fedmerge.archive.backend import DirectoryBackend
 from fedmerge.archive.files import Archive, Identity
+from fedmerge.concurrency import cancel_tasks
 from fedmerge.errors import UnavailableError
 from fedmerge.metadata.snapshots import Epoch
 from fedmerge.metadata.sqlite import SqliteStore, create_database
@@ -20,20 +21,27 @@ from fedmerge.protocol.archive_messages import ArchiveSettings
 pytestmark = pytest.mark.anyio
 
 
-@pytest.mark.parametrize(("size", "expected_count"), [(1, 128), (300, 4), (5000, 1)])
-async def test_window_starts_calls_in_order_up_to_its_capacity(size, expected_count):
-    window, started_items, running_items, counts = TransferWindow(1000), [], set(), []
+@pytest.mark.parametrize(
+    ("size", "delay_seconds", "expected_count"), [(1, 0, 64), (100, 0, 10), (5000, 0, 1), (1, 3600, 4)]
+)
+async def test_window_starts_calls_in_order_and_gradually_up_to_its_capacity(
+    monkeypatch, size, delay_seconds, expected_count
+):
+    monkeypatch.setattr(transfer_window, "_GROWTH_DELAY_SECONDS", delay_seconds)
+    window, started_items = TransferWindow(1000), []
 
     async def transfer_item(item):
         started_items.append(item)
-        running_items.add(item)
-        counts.append(len(running_items))
-        await asyncio.sleep(0)
-        running_items.remove(item)
+        await asyncio.Event().wait()
 
-    groups = range(200), range(200, 400)
-    await asyncio.gather(*(window.run_for_each(transfer_item, items, lambda _: size) for items in groups))
-    assert (started_items, max(counts), running_items) == ([*range(400)], expected_count, set())
+    groups = range(8), range(8, 200)
+    tasks = [
+        asyncio.create_task(window.run_for_each(transfer_item, items, lambda _: size)) for items in groups
+    ]
+    for _ in range(500):
+        await asyncio.sleep(0)
+    assert started_items == [*range(expected_count)]
+    await cancel_tasks(tasks)
 
 
 async def test_failed_call_cancels_only_its_callers_others_and_frees_the_window():
@@ -54,6 +62,7 @@ async def test_failed_call_cancels_only_its_callers_others_and_frees_the_window(
 async def test_capacity_follows_the_throughput(monkeypatch):
     clock, window = SimpleNamespace(seconds=0.0), TransferWindow(4, 64)
     monkeypatch.setattr(transfer_window, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    monkeypatch.setattr(transfer_window, "_GROWTH_DELAY_SECONDS", 0)
 
     async def measure_capacity(items_per_second):
         link, capacities = asyncio.Lock(), []

@@ -21,7 +21,7 @@ from fedmerge.storage.service import StorageService
 
 _PATH = "/internal/archive/chunks"
 _WINDOW_BYTES = (64 * 2**20, 512 * 2**20)  # The range for all nodes' transfers in one direction.
-_NODE_BUFFER_BYTES = 32 * 2**20
+_NODE_BUFFER_BYTES = 64 * 2**20  # A transfer holds up to three copies of its chunk.
 # These bound what a round loses of a busy node's link and cores. See journal/design/archive-throughput.md.
 _BUSY_BYTES_PER_SECOND = 20e6
 _BUSY_CHUNKS_PER_SECOND = 40

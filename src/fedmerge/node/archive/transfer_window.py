@@ -10,7 +10,10 @@ from fedmerge.concurrency import cancel_tasks
 
 _Item = TypeVar("_Item")
 
-_MAX_CALL_COUNT = 128  # Each one can need a connection.
+# Each concurrent call can need a connection. A burst of TLS handshakes would cost the coordinator its lease.
+_INITIAL_CALL_COUNT = 4
+_MAX_CALL_COUNT = 64
+_GROWTH_DELAY_SECONDS = 0.02
 _TARGET_SECONDS = 3.0
 
 
@@ -26,6 +29,7 @@ class TransferWindow:
         self._min_capacity = min_capacity
         self._max_capacity = max_capacity or min_capacity
         self._used_capacity = self._call_count = 0
+        self._allowed_call_count = _INITIAL_CALL_COUNT
         self._admission_lock = asyncio.Lock()
         self._call_finished = asyncio.Event()
 
@@ -49,6 +53,8 @@ class TransferWindow:
                 self.capacity = min(self.capacity + size / 2, self._max_capacity)
             self._used_capacity -= size
             self._call_count -= 1
+            if not self._call_count and not self._admission_lock.locked():  # Idle connections close.
+                self._allowed_call_count = _INITIAL_CALL_COUNT
             self._call_finished.set()
 
         try:
@@ -57,6 +63,9 @@ class TransferWindow:
                     while self._is_full() and not failed_calls:
                         self._call_finished.clear()
                         await self._call_finished.wait()
+                    if self._call_count >= self._allowed_call_count and not failed_calls:
+                        await asyncio.sleep(_GROWTH_DELAY_SECONDS)
+                        self._allowed_call_count += 1
                     if failed_calls:
                         break
                     self._used_capacity += (size := get_size(item))
