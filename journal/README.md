@@ -107,6 +107,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Retention, and what a restart hashes](design/retention.md)
 - [History pages, and what grows in memory](design/history-pages.md)
 - [The off-site archive](design/archive.md)
+- [The archive's throughput](design/archive-throughput.md)
 - [Chunks of a backup](design/backup-holds.md)
 - [A recovery proves its ancestry](design/recovery-ancestry.md)
 - [Which objects a federation needs](design/required-objects.md)
