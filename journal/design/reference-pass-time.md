@@ -78,11 +78,17 @@ The graph of 60 inputs has 12,306 tasks instead of 10,611, and takes as long to 
 | CPU seconds of the nodes' own processes | 82, 100, 111 | 35, 36, 37 |
 | A node's peak memory, GB | 2.9, 3.1, 2.9 | 2.1, 2.3, 2.1 |
 
-Two later changes keep the digest:
+One round of 60 members on 15 nodes of 8 cores, at `7a65e35d`, had 832 task-seconds in 9.3 s, from the first packed layer to the last regression.
+At `5e0e948d`, on other machines, it had 2,568. The classifier then took 16 s more.
+
+These changes move work from after a pass to beside it, and keep the digest. The last two came after that round.
 
 - The first trial pooled the inputs' statistics after its pass. That is now a task beside it. With 60 inputs and 20,000 classes, the task after the pass took 5.2 CPU seconds, and now under 0.03;
   the new one takes 4.6. If the separation decides, a whitening and a neighbour search still follow the pass.
 - The classifier's pooling requests the regressions, 425 MB for 60 inputs, when it starts, and not after it has pooled the means. Its gain on real links is not measured.
+- Pooling and whitening the class means is a task of its own, unless an input is late. The task after the pass fell from 9.4 to 5.0 CPU seconds, and the new one takes 4.6.
+  The transfer of the regressions no longer hides behind it.
+- Each regression's Cholesky factor is a task of its own, which also brings the input's chunks to a node. The fit after the pass fell from 0.48 to 0.50 CPU seconds to 0.27 to 0.31.
 
 ## What did not pay, and what remains
 
@@ -90,6 +96,6 @@ Two later changes keep the digest:
 - A pipeline with a few blocks per node was rejected on paper: each boundary passes 1.2 GB of activations.
 - AMX could form the same integer sums from bytes, but the measured nodes have none.
 - A node fetches the weights only once the last layer is merged, which leaves its cores idle for 1.2 s at 145 MB/s.
-- The classifier waits for the pass: its pooling and its fit took 16 s more on 15 nodes, at `5e0e948d`.
+- The classifier's fit waits for the pass, and took 7 to 8 s on one node. So do 210 GFLOP that map the inputs' residuals.
 - The candidate's pass waits for the step, because the executor does not speculate on conditional tasks. After a negative decision, the two passes are therefore serial.
 - With a large catalog, two thirds of each regression are only summed over the inputs. Those sums need the classifier's shares, so they are not formed before the transfer.

@@ -16,6 +16,7 @@ from fedmerge.merge.api import prepare_merge
 from fedmerge.merge.local_executor import run_task_graph
 from fedmerge.merge.reference import passes
 from fedmerge.merge.reference.parameters import ReferenceParameters
+from fedmerge.merge.reference.regression import fit_regression
 from fedmerge.merge.rules import MergeRules
 from fedmerge.torch import derive_spec
 
@@ -96,3 +97,13 @@ def test_first_trial_reads_no_input_after_its_pass():
     for key in early_keys:
         assert key in results
         assert [item for item in tasks[key].dependencies if item in tasks] == ["reference/rejection"]
+
+
+def test_regression_uses_a_factor_that_waits_for_no_pass_and_changes_no_bit(monkeypatch):
+    tasks, results = run_reference_tasks("reliable", "shared", 0)
+    assert tasks["reference/factor/0"].dependencies == ("reference/decision",)
+    assert "reference/factor/0" in tasks["reference/regressions/unaligned/0"].dependencies
+    monkeypatch.setattr(
+        "fedmerge.merge.reference.tasks.fit_regression", lambda *arguments: fit_regression(*arguments[:3])
+    )
+    np.testing.assert_equal(run_reference_tasks("reliable", "shared", 0)[1], results)

@@ -10,7 +10,7 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.residual_codes import decode_residuals
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS
-from fedmerge.merge.kernels.cholesky import divide_by_damped
+from fedmerge.merge.kernels.cholesky import invert_damped_factor
 from fedmerge.merge.kernels.float_gemm import multiply_by_transpose, multiply_matrices
 from fedmerge.merge.kernels.floats import dot_all, dot_rows, sum_floats, sum_rows
 
@@ -36,17 +36,26 @@ class Regression(NamedTuple):
     covariance: Array
 
 
-def fit_regression(sources: Array, targets: Array, ridge: float) -> Regression:
-    """``sources`` is float32 (N, S) and ``targets`` (N, D). ``ridge`` is relative to the mean variance."""
-    source_mean, target_mean = (
-        (sum_rows(rows) / len(rows)).astype(np.float32) for rows in (sources, targets)
-    )
-    sources, residuals = sources - source_mean, targets - target_mean
-    moment = multiply_by_transpose(sources)
-    damping = ridge * sum_floats(moment.diagonal()) / len(moment) or 1.0
-    matrix = np.ascontiguousarray(
-        divide_by_damped(multiply_matrices(residuals.T, sources), moment, damping).T
-    )
+def _center_rows(rows: Array) -> tuple[Array, Array]:
+    mean = (sum_rows(rows) / len(rows)).astype(np.float32)
+    return rows - mean, mean
+
+
+def factorize_sources(sources: Array, ridge: float) -> Array:
+    """Return R (S, S), where Rᵀ R is the inverse of the damped second moment of the centred ``sources``."""
+    moment = multiply_by_transpose(_center_rows(sources)[0])
+    return invert_damped_factor(moment, ridge * sum_floats(moment.diagonal()) / len(moment) or 1.0)
+
+
+def fit_regression(sources: Array, targets: Array, ridge: float, factor: Array | None = None) -> Regression:
+    """``sources`` is float32 (N, S) and ``targets`` (N, D). ``ridge`` is relative to the mean variance.
+
+    ``factor`` is the result of ``factorize_sources``, if that is known.
+    """
+    factor = factorize_sources(sources, ridge) if factor is None else factor
+    (sources, source_mean), (residuals, target_mean) = _center_rows(sources), _center_rows(targets)
+    moments = multiply_matrices(residuals.T, sources)
+    matrix = np.ascontiguousarray(multiply_matrices(multiply_matrices(moments, factor.T), factor).T)
     multiply_matrices(sources, -matrix, add_to=residuals)
     offset = target_mean - multiply_matrices(source_mean[None], matrix)[0]
     return Regression(matrix, offset, multiply_by_transpose(residuals) / np.float32(len(residuals)))

@@ -25,6 +25,7 @@ from fedmerge.merge.reference.regression import (
     ProbeScore,
     Regression,
     covers_class_statistics,
+    factorize_sources,
     fit_regression,
     measure_explained_variance,
     pool_scores,
@@ -109,6 +110,9 @@ class Measurement:
             self.decision_key = _DECISION_KEY
         models = [BASE_INDEX] if plan.has_base and self._base_source is None else []
         self._add_passes(models if self._uploaded_key else [*models, *self._list_models(self._indices)])
+        is_costly = self._uploaded_key and plan.spec.backbone_cost >= parameters.min_packed_cost
+        self._factor_keys = {index: f"reference/factor/{index}" for index in current if is_costly}
+        self.tasks += map(self._build_factor_task, self._factor_keys)
 
     def is_accepted(self, context: TaskContext) -> bool:
         """Return whether the candidates are measured, in a task that depends on any ``decision_key``."""
@@ -135,6 +139,7 @@ class Measurement:
         groups = split_evenly(self._indices, round(len(self._indices) * seconds / _TASK_SECONDS))
         for indices in groups:
             reads, keys = self._list_feature_sources(indices)
+            keys += tuple(self._factor_keys[index] for index in indices if index in self._factor_keys)
             if any(self._plan.inputs[index].age for index in indices):
                 base_reads, base_keys = self._list_base_sources()
                 reads, keys = tuple(dict.fromkeys(reads + base_reads)), tuple(dict.fromkeys(keys + base_keys))
@@ -150,6 +155,25 @@ class Measurement:
                 )
             )
         return tasks
+
+    def _build_factor_task(self, index: int) -> Task:
+        """The factor need not wait for the pass. Its task also brings the input's chunks to the node."""
+
+        def compute_factor(context: TaskContext) -> Arrays:
+            if not self.is_accepted(context):
+                return {}
+            return {"factor": factorize_sources(self._read_features(context, index), self._parameters.ridge)}
+
+        size, sample_count = self._plan.spec.feature_count, self.passes.sample_count
+        return Task(
+            self._factor_keys[index],
+            compute_factor,
+            self._list_feature_sources([index])[0],
+            tuple(filter(None, [self.decision_key])),
+            _SECONDS_PER_PRODUCT * 4 * size * size * (sample_count + 2 * size),
+            self.decision_key,
+            4 * size * (6 * sample_count + 20 * size),
+        )
 
     def _list_models(self, indices: Sequence[int]) -> list[int]:
         """Return the bases that the inputs ``indices`` were trained from, and then ``indices``."""
@@ -260,11 +284,13 @@ class Measurement:
                 arrays |= {f"{k}/{f}": a for k, r in regressions.items() for f, a in r._asdict().items()}
         return arrays
 
-    def _fit_regression(self, sources: Array, targets: Array, ridge: float, prior: float = 0.0) -> Regression:
+    def _fit_regression(
+        self, sources: Array, targets: Array, ridge: float, prior: float = 0.0, factor: Array | None = None
+    ) -> Regression:
         """The ridge shrinks toward ``prior`` times the first columns of ``sources``."""
         size = targets.shape[1]
         regression = fit_regression(
-            sources, targets - np.float32(prior) * sources[:, :size] if prior else targets, ridge
+            sources, targets - np.float32(prior) * sources[:, :size] if prior else targets, ridge, factor
         )
         if prior:
             regression.matrix[np.diag_indices(size)] += np.float32(prior)
@@ -278,7 +304,10 @@ class Measurement:
         features, parameters = self._read_features(context, index), self._parameters
         if not self._has_own_base(index):
             return self._fit_regression(features, targets, parameters.independent_ridge)
-        regression = self._fit_regression(features, targets, parameters.ridge, prior)
+        factor = (
+            context.get_result(self._factor_keys[index])["factor"] if index in self._factor_keys else None
+        )
+        regression = self._fit_regression(features, targets, parameters.ridge, prior, factor)
         return substitute_feature_map(partial(context.read_tensor, index), regression)
 
 
