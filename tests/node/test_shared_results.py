@@ -8,7 +8,9 @@ import pytest
 
 from fedmerge.merge.graph import Task, TaskGraph
 from fedmerge.node.executor import process_pool, task_process
+from fedmerge.node.executor.job import InputCatalog, JobDocument
 from fedmerge.node.executor.process_connection import receive_object
+from tests.node.test_executor_equivalence import JOB
 
 RESULTS = {"first": {"values": np.ones(2**15)}, "second": {"values": np.full(2**15, 2.0)}, "empty": {}}
 
@@ -47,7 +49,9 @@ def test_shared_results_are_retained_up_to_a_limit(keys, max_bytes, expected_cou
 
     with process, ThreadPoolExecutor(1) as pool, node:
         graph, shares = TaskGraph(TASKS, "other", {}), task_process._CoreShares(1)
-        pool.submit(task_process._serve_tasks, None, graph, 1, shares, process, 0)
+        catalog = InputCatalog(JobDocument.from_job(JOB, {}))
+        server = pool.submit(task_process._serve_tasks, catalog, graph, 1, shares, process, 0)
+        server.add_done_callback(lambda _: process.close())  # An exception must not leave the node waiting.
         receive_object(node)
         for key in keys:
             assert process_pool._serve_requests(node, key, None, get_result) == {"total": 3 * 2**15}
