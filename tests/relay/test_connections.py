@@ -250,6 +250,42 @@ async def test_killed_relay_costs_only_its_connections(node):
     assert len(node.list_relays()) == 1
 
 
+async def test_stopped_relay_is_replaced(node, monkeypatch):
+    await node.echo_payload(PAYLOAD)
+    (relay,) = node.list_relays()
+    relay.suspend()
+    monkeypatch.setattr(pool, "_UNREAD_TIMEOUT_SECONDS", 0)
+
+    async def has_ended():
+        connections.append(await asyncio.open_connection(*node.address))
+        return not is_process_alive(relay)
+
+    connections = []
+    await wait_until_async(has_ended)
+    for _, writer in connections:
+        writer.close()
+    monkeypatch.setattr(pool, "_UNREAD_TIMEOUT_SECONDS", float("inf"))
+
+    async def is_relayed_again():
+        with suppress(PeerUnreachableError):  # The pooled connection belongs to the earlier process.
+            assert await node.echo_payload(PAYLOAD) == PAYLOAD
+            return node.requests[-1][0]
+
+    await wait_until_async(is_relayed_again)
+    assert len(node.list_relays()) == 1
+
+
+async def test_idle_relay_is_not_replaced(node, monkeypatch):
+    await node.echo_payload(PAYLOAD)
+    relays = node.list_relays()
+    monkeypatch.setattr(pool, "_UNREAD_TIMEOUT_SECONDS", 0)
+    for _ in range(3):
+        reader, writer = await node.open_request("POST /echo")
+        assert b" 200 " in await reader.readline()
+        writer.close()
+    assert node.list_relays() == relays
+
+
 async def test_relay_ignores_the_signals_that_stop_its_node(node):
     await node.echo_payload(PAYLOAD)
     for signal_number in (signal.SIGINT, signal.SIGTERM):

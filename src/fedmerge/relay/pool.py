@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import fcntl
 import json
 import logging
 import os
@@ -10,6 +11,7 @@ import socket
 import ssl
 import subprocess
 import sys
+import termios
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -33,6 +35,9 @@ _TUNNELS_PER_FILE = 1 / 8  # A tunnel needs a second descriptor, out of those th
 _SEND_BUFFER_BYTES = 2**18  # Linux doubles it. More would hide a slow link's progress from the node.
 _RESTART_INTERVAL_SECONDS = 1.0
 _EXIT_TIMEOUT_SECONDS = 1.0
+_UNREAD_TIMEOUT_SECONDS = (
+    10.0  # A process that reads none of its waiting connections for this long is killed.
+)
 
 _Protocol = TypeVar("_Protocol", bound=asyncio.Protocol)
 
@@ -45,9 +50,11 @@ class _Relay:
         self._process: subprocess.Popen[bytes] | None = None
         self._control: socket.socket | None = None
         self._next_start_time = 0.0
+        self._unread_bytes = 0  # In the control socket, after the last message.
+        self._last_progress_time = 0.0
 
-    def ensure_process(self) -> socket.socket | None:
-        """Return the control socket, or None if the process cannot start now."""
+    def ensure_process(self) -> bool:
+        """Return False if the process cannot start now."""
         if self._control and self._process and self._process.poll() is not None:
             logger.warning("A relay process ended with status %d", self._process.returncode)
             self.request_exit()
@@ -58,7 +65,20 @@ class _Relay:
             except OSError as error:
                 logger.warning("Starting a relay process failed: %s", error)
                 self.request_exit()
-        return self._control
+        return self._control is not None
+
+    def send_connection(self, message: bytes, descriptors: list[int]) -> None:
+        """Raise ``OSError`` if the process has just ended, is stalled, or has hundreds of unread messages."""
+        assert self._control is not None
+        assert self._process is not None
+        unread_bytes = _count_unread_bytes(self._control)
+        if unread_bytes == 0 or unread_bytes < self._unread_bytes:
+            self._last_progress_time = time.monotonic()
+        elif time.monotonic() - self._last_progress_time > _UNREAD_TIMEOUT_SECONDS:
+            self._process.kill()
+            raise ProcessLookupError(errno.ESRCH, "The relay process has stopped reading its connections.")
+        socket.send_fds(self._control, [message], descriptors)
+        self._unread_bytes = _count_unread_bytes(self._control)
 
     def _start_process(self) -> None:
         paths = map(_format_path, self._file_descriptors)
@@ -153,10 +173,9 @@ class RelayPool:
         self, connection: socket.socket, context: ssl.SSLContext, server_hostname: str | None
     ) -> socket.socket | None:
         self._relays.append(relay := self._relays.pop(0))
-        if (control := relay.ensure_process()) is None:
+        if not relay.ensure_process():
             return None
         (role,) = (role for role, known_context in self.contexts.items() if known_context is context)
-        # Sending fails if the process has just ended, or has hundreds of unread messages.
         with suppress(OSError), ExitStack() as stack:
             local, relayed = map(stack.enter_context, socket.socketpair())
             for end in (local, relayed):
@@ -164,7 +183,7 @@ class RelayPool:
                 end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             message = json.dumps([role, server_hostname]).encode()
-            socket.send_fds(control, [message], [connection.fileno(), relayed.fileno()])
+            relay.send_connection(message, [connection.fileno(), relayed.fileno()])
             relayed.close()
             stack.pop_all()
             return local
@@ -213,6 +232,11 @@ async def _receive_exactly(connection: socket.socket, byte_count: int) -> bytes:
             raise ConnectionResetError(errno.ECONNRESET, "The connection ended during the TLS handshake.")
         content += piece
     return content
+
+
+def _count_unread_bytes(connection: socket.socket) -> int:
+    """Return the kernel's memory for the messages that the peer of a Unix socket has not read."""
+    return int.from_bytes(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
 def _copy_to_memory(path: Path) -> int:
