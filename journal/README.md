@@ -159,7 +159,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Reading many small updates by layer](design/input-stripes.md)
 - [Long histories, many tensors and cold starts](design/edge-workloads.md)
 - [Timings of algorithm 1](design/algorithm-1-timings.md)
-- [Where a full-size round spends its time](design/round-time.md)
+- [A full-size round in three zones](design/round-time-in-zones.md)
 
 ## Measuring and testing
 
