@@ -100,6 +100,14 @@ async def test_spec_that_is_replaced_before_its_copy_is_never_archived(shipping)
 
 
 @pytest.mark.anyio
+async def test_spec_without_an_object_record_stops_no_segment(shipping):
+    (store, ship_and_read, _), key = shipping, get_spec_record_key("alliance", "0" * 64)
+    await ship_and_read()
+    await store.commit([], [Put(key.path, key.encode_record(SpecRecord(object_id="spec")))])
+    assert key.path in (await ship_and_read()).entries
+
+
+@pytest.mark.anyio
 async def test_lost_or_uncopyable_object_stops_no_segment(shipping):
     store, ship_and_read, uncopyable_ids = shipping
     await store.commit([], build_record("lost", missing_indices=(0,)))

@@ -316,6 +316,7 @@ def test_reports_approve_the_version_that_production_loads(alliance):
         alliance.create_member(index, validation_loader=validation_loader)[0].load_version()
     version, report = member.load_version(), member.client.list_evaluations()[-1].own
     assert version.status == "approved"
+    assert alliance.operator.get_version(1).status == "approved"
     # All members report the same scores. Those of version 1 and the refitted version 0 differ by chance.
     expected = (0, True) if report.alternatives[0].score > report.published_score else (1, False)
     assert (version.number, version.is_refitted) == expected

@@ -31,6 +31,12 @@ def merge_with_base(spec, members, base, sample_count=10_000):
     return merge_members(spec, members, [sample_count] * 3, base, NEWEST_ALGORITHM_VERSION).tensors
 
 
+def merge_without_limit(spec, members, base, sample_count=10_000):
+    """The limit cancels the step's factor, so only this merge shows it."""
+    arguments = spec, members, [sample_count] * 3, base, NEWEST_ALGORITHM_VERSION
+    return merge_members(*arguments, limits_extrapolation=False).tensors
+
+
 def extrapolate_weight(weight, base_weight, moment, factor=1.0):
     damped = np.eye(len(moment)) + moment / moment.diagonal().mean()
     columns, change = slice(weight.shape[1]), weight - base_weight.reshape(weight.shape)
@@ -84,6 +90,9 @@ def test_disagreement_shortens_the_change_of_a_first_layer_with_few_samples(comm
     expected = extrapolate_solution(dense, weight, base["weight"], dense.covariance, 1 - 2 * noise_share)
     merged = merge_with_base(spec, members, base, sample_count)
     np.testing.assert_allclose(merged["weight"], expected, atol=1e-3)
+    expected = extrapolate_weight(weight[:, :7], base["weight"], dense.covariance, 1 - 2 * noise_share)
+    merged = merge_without_limit(spec, members, base, sample_count)
+    np.testing.assert_allclose(merged["weight"], expected, atol=1e-3)
 
 
 def test_members_that_disagree_more_than_they_move_get_the_whole_extrapolation():
@@ -132,6 +141,8 @@ def test_later_layers_approach_the_plain_mean_as_the_members_norms_grow(base_sca
     dense = DenseLayer(members, EQUAL_SHARES, has_base=True, damping_factor=factor)
     expected = extrapolate_solution(dense, dense.solve(), base["weight"], dense.covariance, 1 / factor)
     np.testing.assert_allclose(merge_with_base(spec, members, base)["weight"], expected, atol=1e-3)
+    expected = extrapolate_weight(dense.solve()[:, :7], base["weight"], dense.covariance, 1 / factor)
+    np.testing.assert_allclose(merge_without_limit(spec, members, base)["weight"], expected, atol=1e-3)
 
 
 @pytest.mark.parametrize("seed", range(3))

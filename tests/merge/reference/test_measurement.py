@@ -97,6 +97,15 @@ def test_measurement_changes_only_the_classifier(has_base, monkeypatch):
     assert changed_names == {*trained.spec.class_tensor_names}
 
 
+def test_measurement_changes_only_the_classifier_of_a_fitted_backbone(monkeypatch):
+    trained = train_round(has_base=False)
+    measured = merge_round(trained).tensors
+    monkeypatch.setattr(builder, "_build_reference_tasks", lambda *_: [])
+    predicted = merge_round(trained).tensors
+    changed_names = {name for name in measured if not np.array_equal(measured[name], predicted[name])}
+    assert changed_names == {*trained.spec.class_tensor_names}
+
+
 def test_reference_that_does_not_predict_the_members_means_is_ignored():
     trained, samples = train_round(has_base=True), 100 * TEST_INPUTS[:300].numpy() - 20_000
     result = merge_round(trained, reference_inputs={"inputs": samples})
