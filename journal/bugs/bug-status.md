@@ -36,7 +36,7 @@
 
 | Bug | Test |
 | --- | --- |
-| The objective is circular | No test. The targets include the limited extrapolation and the fitted classifier; [the design](../design/objective-on-uploads.md#what-remains-for-promise-5) lists the steps. |
+| The objective is circular | `tests/known_issues/test_objective.py::test_objective_of_a_model_does_not_depend_on_the_extrapolation`<br>`tests/known_issues/test_objective.py::test_objective_of_a_model_does_not_depend_on_the_fitted_classifier` |
 | A sharded `weight_norm` head is rounded after the guard | No test. It was read in the code, and not reproduced. |
 
 ### Averaging and estimated class means

@@ -8,12 +8,15 @@ import torch
 from torch import nn
 
 from fedmerge import Update, merge_updates
+from fedmerge.merge.averaging import kronecker
+from fedmerge.merge.classifier import layer as classifier_layer
 from fedmerge.torch import create_update, derive_spec, load_model
 from fedmerge.torch.model.state import copy_model_arrays
 from tests.known_issues.support import PromiseViolationError, check_promise
 from tests.merge.averaging.support import create_linear_spec, stack_arrays
 from tests.merge.averaging.test_extrapolation import EQUAL_SHARES, create_round, merge_with_base
 from tests.merge.averaging.test_kronecker import DenseLayer, fold_tensors
+from tests.merge.classifier.support import GaussianFederation
 
 
 def test_version_scores_no_worse_on_the_uploaded_weights_than_their_importance_weighted_mean():
@@ -97,3 +100,34 @@ def test_published_weight_norm_head_has_the_objective_of_its_manifest():
     result = merge_updates(spec, updates, base_model=base)
     (score,) = merge_updates(spec, updates, base_model=base, scored_models=[result.tensors]).model_objectives
     assert score == pytest.approx(result.objective, rel=1e-3)
+
+
+def score_base(federation, updates):
+    return federation.merge_updates(updates, scored_models=[federation.base]).model_objectives
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="The targets hold the extrapolation.")
+def test_objective_of_a_model_does_not_depend_on_the_extrapolation(monkeypatch):
+    spec, compute_extrapolation = create_linear_spec((24, 30)), kronecker.compute_extrapolation
+    members, base = create_round(spec)
+    updates = [Update(arrays, 10_000) for arrays in members]
+    expected = merge_updates(spec, updates, base_model=base, scored_models=[base])
+    monkeypatch.setattr(kronecker, "compute_extrapolation", lambda *items: -compute_extrapolation(*items))
+    result = merge_updates(spec, updates, base_model=base, scored_models=[base])
+    assert result.model_digest != expected.model_digest
+    scores = result.model_objectives, expected.model_objectives
+    check_promise(scores[0] == scores[1], f"The base has the objectives {scores}.")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="The term holds the discriminant.")
+def test_objective_of_a_model_does_not_depend_on_the_fitted_classifier(monkeypatch):
+    federation, compute_discriminant = GaussianFederation(), classifier_layer.compute_discriminant
+    updates = federation.create_updates()
+    expected = score_base(federation, updates)
+    monkeypatch.setattr(
+        classifier_layer,
+        "compute_discriminant",
+        lambda *items: tuple(-array for array in compute_discriminant(*items)),
+    )
+    scores = score_base(federation, updates), expected
+    check_promise(scores[0] == scores[1], f"The base has the objectives {scores}.")
