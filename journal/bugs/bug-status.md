@@ -261,6 +261,7 @@ The tests from here on pass. "Partly fixed" means that a case remained, which is
 | K5 | The memory estimate was too low | Fixed | `tests/node/test_merge_memory.py::test_update_is_refused_if_factors_of_its_rank_would_exceed_the_memory`<br>`tests/test_system.py::test_memory_high_counts_as_a_limit`<br>`tests/node/test_merge_memory.py::test_creation_is_refused_if_the_nodes_of_one_machine_together_exceed_its_memory` | [k5-memory-estimate](k5-memory-estimate.md), [nodes-share-machine-memory](nodes-share-machine-memory.md) | |
 | K6 | A node paused in a SQLite commit blocks all writes | A limit | `tests/metadata/test_paused_writer.py::test_process_that_is_paused_in_a_commit_delays_only_writes` | None | Only its holder releases SQLite's write lock. A separate writer process could be paused just the same. etcd avoids the problem. |
 | K7 | Unbounded metadata; simultaneous defragmentation | Fixed | `tests/cluster/test_etcd_quota.py::test_voter_that_is_slow_to_answer_still_counts_as_defragmenting`<br>`tests/metadata/test_growth.py::test_only_the_current_spec_is_stored_whole` | [k7-metadata-growth](k7-metadata-growth.md) | Manifests, receipts, tombstones, reports and the audit log stay. |
+| [A restore onto older disks deleted their only models](restore-deletes-removed-models.md) | `tests/recovery/test_lost_files.py::test_restore_onto_older_disks_keeps_the_models_that_retention_has_removed_since` |
 | K8 | `finish_round` read streams without a limit | Fixed | `tests/torch/test_member_streams.py::test_endless_stream_counts_the_samples_that_were_trained_on`<br>`tests/torch/test_member_streams.py::test_sorted_stream_is_covered_by_reads_that_do_not_depend_on_its_length` | [k8-endless-stream](k8-endless-stream.md) | |
 | K9 | Raw exceptions and late refusals | Fixed | `tests/torch/test_optimizer_wrappers.py::test_optimizer_with_copies_of_the_weights_keeps_the_whole_correction`<br>`tests/torch/test_member_stacks.py::test_trainer_with_bf16_and_lora_resumes_and_saves_the_catalog`<br>`tests/cli/test_user_files.py::test_an_initial_model_may_be_a_checkpoint_directory`<br>`tests/formats/test_class_list.py::test_oversized_file_is_refused_before_it_is_decoded` | [k9-raw-exceptions](k9-raw-exceptions.md) | |
 | K10 | A resumed round had a wrong correction or base | Fixed | `tests/torch/test_member_checkpoints.py::test_restarts_give_the_uninterrupted_update_and_correction`<br>`tests/torch/test_member_checkpoints.py::test_unfinished_round_keeps_its_base_until_a_restart` | [k10-resumed-round](k10-resumed-round.md) | The rounding of 16-bit parameters is a [separate bug](bfloat16-resumption.md). |

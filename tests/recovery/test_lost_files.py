@@ -218,3 +218,30 @@ def test_copy_restores_a_model_without_a_record_and_the_tensors_that_others_shar
     run_operator_command(cluster, "cluster", "repair", "--from-file", fourth_path)
     run_operator_command(cluster, "cluster", "nodes", "--wait")  # Version 5 shares the restored chunk.
     assert download_digests(federation, [fifth], tmp_path / "state") == [fifth.model_digest]
+
+
+@pytest.mark.parametrize(
+    ("metadata", "has_backup_file", "later_count"), [("sqlite", True, 6), ("etcd", False, 13)]
+)
+def test_restore_onto_older_disks_keeps_the_models_that_retention_has_removed_since(
+    start_cluster, tmp_path, metadata, has_backup_file, later_count
+):
+    cluster = start_cluster(node_count=3 if metadata == "etcd" else 2, metadata=metadata)
+    federation = start_federation(cluster, tmp_path, spec=FINE_TUNING.spec, max_rounds_per_week=100)
+    operator, versions = federation.operator, [run_fine_tuning_round(federation) for _ in range(2)]
+    back_up_disks(cluster, tmp_path)  # Version 2 shares tensors with version 1.
+    for _ in range(later_count):
+        federation.run_round()
+    operator.change_retention(keep_inputs=1, keep_versions=5)
+    wait_until(lambda: {1, 2} <= set(list_removed_versions(federation)), "the removal of versions 1 and 2")
+    wait_until(lambda: not read_federation_retention(cluster, federation).has_undeleted_files, "the deletion")
+    for name in cluster.nodes:
+        cluster.restore_disk(name, tmp_path / name)
+
+    report = restore_backup(cluster, *([tmp_path / "backup"] if has_backup_file else []))
+    assert (report["is_complete"], report["federations"][0]["last_kept_version"]) == (True, 2)
+    wait_until(lambda: 1 in list_removed_versions(federation), "the next pass of retention")
+    wait_until(lambda: not read_federation_retention(cluster, federation).has_undeleted_files, "the deletion")
+    restored = operator.get_version()
+    assert download_digests(federation, [restored], tmp_path / "state") == [versions[1].model_digest]
+    assert run_fine_tuning_round(federation).number == restored.number + 1

@@ -8,7 +8,7 @@ from aiohttp import web
 
 from fedmerge.cluster.provisioning import ClusterDirectory
 from fedmerge.errors import FedmergeError, NotFoundError
-from fedmerge.membership.peers import PeerClient, encode_peer_errors
+from fedmerge.membership.peers import PeerClient, UnknownRouteError, encode_peer_errors
 from fedmerge.membership.records import NodeRecord
 from fedmerge.metadata.backup_file import decode_backup
 from fedmerge.metadata.commit_log import mark_superseded
@@ -17,6 +17,7 @@ from fedmerge.node.commit_log import peers
 from fedmerge.node.commit_log.peers import DiskReport
 from fedmerge.node.config import NodeConfig, SqliteConfig
 from fedmerge.node.listener import serve_application
+from fedmerge.storage.records import ChunkHeader
 
 _READ_TIMEOUT_SECONDS = 120.0  # A node verifies its whole log before it answers.
 
@@ -67,6 +68,23 @@ class LogCollector:
         if log := await asyncio.to_thread(peers.read_intact_log, self._local_configs[name]):
             return log.snapshot
         raise NotFoundError("no_commit_log", f"Node {name} has no intact commit log.")
+
+    async def fetch_headers(self, node: NodeRecord, replica_names: Iterable[str]) -> tuple[ChunkHeader, ...]:
+        """A node of release 0.4.0 returns none."""
+        request = peers.HeaderRequest(replica_names=frozenset(replica_names))
+        if config := self._local_configs.get(node.name):
+            return (await asyncio.to_thread(peers.read_replica_headers, config, request)).headers
+        try:
+            content = await self._peers.request_bytes(
+                node,
+                "POST",
+                peers.HEADERS_PATH,
+                data=request.model_dump_json().encode(),
+                read_timeout_seconds=_READ_TIMEOUT_SECONDS,
+            )
+        except UnknownRouteError:
+            return ()
+        return peers.HeaderList.decode_stored(content).headers
 
     async def mark_log_superseded(self, node: NodeRecord, epoch_number: int) -> bool:
         """Return whether the mark is durable."""

@@ -13,6 +13,7 @@ from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.cluster.recovery.loading import StoreLoader
 from fedmerge.cluster.recovery.lost_files import LostFileFinder
 from fedmerge.cluster.recovery.plan import RecoveryPlan, supersede_logs
+from fedmerge.cluster.recovery.removed_versions import restore_removed_versions
 from fedmerge.cluster.recovery.used_numbers import UsedNumberFile
 from fedmerge.cluster.storage_format import ensure_formats
 from fedmerge.membership.records import build_record_writes
@@ -102,6 +103,11 @@ async def recover_metadata(
     names, epoch = await repository.list_federation_names(), _create_epoch(plan)
     suspended_operators = [] if plan.is_complete else await _suspend_operators(repository, plan, epoch)
     used_numbers = await number_file.read_numbers() if number_file else {}
+    for name in names:
+        federation = await repository.read_federation(name)
+        usable_number = await LostFileFinder(repository, plan, federation).find_usable_version()
+        if usable_number != _get_latest_number(federation):
+            await restore_removed_versions(repository, config, plan, name)
     losses = [
         await _recover_federation(repository, plan, name, epoch, is_recent, used_numbers) for name in names
     ]

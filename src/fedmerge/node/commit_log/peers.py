@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 from aiohttp import web
@@ -19,12 +21,15 @@ from fedmerge.rounds.history.pages import AUDIT_PAGE_PREFIX
 from fedmerge.rounds.keys import FEDERATION_PREFIX
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.recovery.ancestry import find_page_time
+from fedmerge.storage.records import ChunkHeader
+from fedmerge.storage.replica_file import read_header
 
 logger = logging.getLogger(__name__)
 
 LOG_PATH = "/internal/commit-log"
 REPORT_PATH = LOG_PATH + "/report"
 SUPERSEDE_PATH = LOG_PATH + "/supersede"
+HEADERS_PATH = LOG_PATH + "/replica-headers"
 
 
 class LogSummary(Schema):
@@ -51,6 +56,14 @@ class DiskReport(Schema):
     node: str
     log: LogSummary | None
     replica_names: frozenset[str]
+
+
+class HeaderRequest(Schema):
+    replica_names: frozenset[str]
+
+
+class HeaderList(Schema):
+    headers: tuple[ChunkHeader, ...]
 
 
 def get_log_directory(config: NodeConfig) -> Path:
@@ -88,8 +101,22 @@ def create_disk_report(config: NodeConfig) -> DiskReport:
             epoch=snapshot.epoch,
             page_time=find_page_time(snapshot),
         )
-    replica_names = frozenset(path.name for path in config.data_directory.glob("chunks/chunks/*"))
+    replica_names = frozenset(path.name for path in _list_replica_paths(config))
     return DiskReport(node=config.name, log=summary, replica_names=replica_names)
+
+
+def read_replica_headers(config: NodeConfig, request: HeaderRequest) -> HeaderList:
+    """The result omits the replicas that are absent, unreadable or truncated."""
+    headers = []
+    for path in _list_replica_paths(config):
+        if path.name in request.replica_names:
+            with suppress(OSError), path.open("rb") as file:
+                headers.append(read_header(path.name, file.fileno()))
+    return HeaderList(headers=tuple(filter(None, headers)))
+
+
+def _list_replica_paths(config: NodeConfig) -> Iterator[Path]:
+    return config.data_directory.glob("chunks/chunks/*")
 
 
 def add_recovery_routes(application: web.Application, config: NodeConfig) -> None:
@@ -114,6 +141,13 @@ def add_recovery_routes(application: web.Application, config: NodeConfig) -> Non
         await asyncio.to_thread(mark_superseded, get_log_directory(config), int(request.query["epoch"]))
         return web.Response(status=204)
 
+    async def handle_headers(request: web.Request) -> web.Response:
+        check_caller(request, await asyncio.to_thread(read_logged_nodes, config))
+        header_request = HeaderRequest.decode_stored(await request.content.read())
+        headers = await asyncio.to_thread(read_replica_headers, config, header_request)
+        return web.json_response(text=headers.model_dump_json())
+
+    application.router.add_post(HEADERS_PATH, handle_headers)
     application.router.add_post(SUPERSEDE_PATH, handle_supersede)
     application.router.add_get(REPORT_PATH, handle_report)
     application.router.add_get(LOG_PATH, handle_download)

@@ -48,6 +48,16 @@ async def _expire_versions(transaction: Transaction, repository: Repository, nam
         transaction.put_federation(federation, federation.model_copy(update={"removed_versions": removed}))
 
 
+async def spare_version(transaction: Transaction, name: str, number: int) -> None:
+    """Revert the removal of version ``number``. The caller restores the records of its objects."""
+    federation, retention = await transaction.read_federation(name), await read_retention(transaction, name)
+    spared = tuple(sorted({*retention.spared_versions, number}))
+    retention = retention.model_copy(update={"spared_versions": spared})
+    transaction.put_record(get_retention_key(name), retention)
+    changes = {"removed_versions": _copy_removed_versions(retention)}
+    transaction.put_federation(federation, federation.model_copy(update=changes))
+
+
 def _copy_removed_versions(retention: Retention) -> RemovedVersions:
     return RemovedVersions(
         oldest_kept_version=retention.oldest_kept_version, spared_versions=retention.spared_versions
