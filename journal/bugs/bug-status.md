@@ -47,7 +47,6 @@
 | Degenerate features lower a version below its base | `tests/known_issues/test_small_federations.py::test_version_with_nearly_constant_features_keeps_the_accuracy_of_its_base` |
 | A member's unit order changes the predictions | `tests/known_issues/test_small_federations.py::test_unit_order_of_one_member_does_not_change_the_predictions` |
 | Late statistics lower a version below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_the_only_member_with_several_classes_is_late` |
-| A late update without its base undoes training | `tests/known_issues/test_lost_data.py::test_late_update_whose_base_is_unreadable_is_rejected_or_undoes_no_round` |
 | A large backbone's predicted features are unchecked | `tests/merge/reference/test_prediction_check.py::test_prediction_is_checked_if_members_of_a_large_backbone_upload_no_features` |
 | An accurate transformer improves slowly | No test. It needs a pretrained model, which CI does not have. |
 | A ResNet's first unfrozen version loses accuracy | No test. It needs a pretrained model, which CI does not have. |
@@ -331,7 +330,7 @@ The tests from here on pass. "Partly fixed" means that a case remained, which is
 | K74 | Dead BatchNorm channels were amplified | Fixed | `tests/merge/averaging/test_degenerate_units.py::test_dead_row_does_not_inflate_the_running_variance`<br>`tests/merge/averaging/test_degenerate_units.py::test_dead_gain_gives_no_large_tensor_whichever_tensors_are_frozen` | [k74-dead-units](k74-dead-units.md) | |
 | K75 | Signed zeros made the digest depend on the CPU | Fixed | `tests/merge/test_determinism.py::test_buffer_with_zeros_of_both_signs_has_one_digest_on_every_cpu_target`<br>`tests/merge/test_determinism.py::test_algorithm_2_replays_a_buffer_with_zeros_of_both_signs_on_every_cpu_target` | [k75-signed-zero-digest](k75-signed-zero-digest.md) | Fixed in algorithm 3. Changing algorithm 2 would break replays that work. |
 | K76 | Untrained BatchNorm statistics spoiled version 1 | Fixed | `tests/merge/test_trained_networks.py::test_base_with_untrained_batch_norm_statistics_gives_a_good_classifier_on_raw_pixels` | [k76-untrained-batch-norm-base](k76-untrained-batch-norm-base.md) | |
-| K77 | Old updates lowered accuracy and changed shared tensors | Fixed | `tests/merge/averaging/test_late_inputs.py::test_tensor_that_all_inputs_share_is_published_bit_for_bit`<br>`tests/merge/averaging/test_late_inputs.py::test_late_input_without_a_base_counts_with_a_quarter_of_its_distance` | [k77-identical-tensor-rebased](k77-identical-tensor-rebased.md) | |
+| K77 | Old updates lowered accuracy and changed shared tensors | Fixed | `tests/merge/averaging/test_late_inputs.py::test_tensor_that_all_inputs_share_is_published_bit_for_bit`<br>`tests/merge/averaging/test_late_inputs.py::test_late_input_whose_base_is_missing_is_discounted_with_a_message` | [k77-identical-tensor-rebased](k77-identical-tensor-rebased.md) | |
 | K78 | The model depended on a member's unit order | Fixed | `tests/merge/test_unit_order.py::test_permuted_members_give_the_same_model_and_mean_step`<br>`tests/merge/test_unit_order.py::test_both_candidates_are_scored_with_the_same_shares`<br>`tests/properties/test_honest_federations.py::test_unit_order_has_no_effect_after_strong_weight_decay_unless_it_beats_the_matching` | [k78-unit-order](k78-unit-order.md), [unit-order-far-from-base](unit-order-far-from-base.md) | The guard must keep a stored order that scores better than the matched one. |
 | K79 | A bias beside a frozen weight ignored importance | Partly fixed | `tests/merge/averaging/test_objective_minimum.py::test_bias_beside_a_frozen_weight_minimizes_the_objective`<br>`tests/merge/averaging/test_objective_minimum.py::test_member_has_no_weight_in_a_row_that_it_lacks`<br>`tests/merge/averaging/test_objective_minimum.py::test_row_that_one_member_changed_keeps_the_base_and_affects_nothing` | [k79-bias-beside-frozen-weight](k79-bias-beside-frozen-weight.md), [noise-after-restore](noise-after-restore.md) | With under three contributors, privacy noise raises the objective, so both original cases still fail. |
 | K80 | An empty layer failed every merge | Fixed | `tests/merge/averaging/test_degenerate_units.py::test_empty_layer_merges_with_a_permuted_input` | [k80-empty-layer](k80-empty-layer.md) | |

@@ -114,6 +114,8 @@ def test_round_publishes_without_an_unreadable_old_base(start_cluster, tmp_path)
         entry for entry in trained.operator.list_audit_entries() if entry.action == "merge_data_omitted"
     )
     assert entry.details["reason"] == "The replicas of base version 0 are missing."
+    (discount,) = trained.clients[4].get_status().discounts
+    assert "lacks the model of its base_version" in discount.message
     assert_replays(trained, version)
 
 

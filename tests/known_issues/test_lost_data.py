@@ -61,9 +61,6 @@ def test_offloaded_version_survives_the_damage_of_one_file(start_cluster, tmp_pa
     check_promise(response.status == 200, f"Version 1 cannot be downloaded: {response.data}")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="The merge uses a late update without its old base."
-)
 def test_late_update_whose_base_is_unreadable_is_rejected_or_undoes_no_round():
     old_base, last_change = recovery.BASE, recovery.create_change(99)
     base = old_base | {recovery.WEIGHT: old_base[recovery.WEIGHT] + last_change}

@@ -39,7 +39,8 @@ class InputSummary:
     ``is_carried`` marks an absent member's update from an earlier round. ``age`` counts the merged versions
     between the update's base and the plan's base. ``base_index`` is the input index of the model that the
     update was trained from, or None if there is none; read it through ``MergePlan.get_base_index``.
-    ``order_digest`` is the result of ``compute_order_digest``.
+    ``order_digest`` is the result of ``compute_order_digest``. ``has_published_base`` is true if the update's
+    base version is known to have a model, even if the plan lacks it.
     """
 
     digest: str
@@ -49,6 +50,7 @@ class InputSummary:
     age: int = 0
     base_index: int | None = BASE_INDEX
     order_digest: str = ""
+    has_published_base: bool = False
 
 
 @dataclass(frozen=True)

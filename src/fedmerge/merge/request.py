@@ -60,7 +60,8 @@ def create_plan(
         summary = replace(summary, is_carried=item.kind == "carried")
         if algorithm.accepts_old_bases:
             base_index = indices.get(item.base_version, None if item.age else BASE_INDEX)
-            summary = replace(summary, age=item.age, base_index=base_index)
+            is_published = item.base_version > 0 or item.base_digest is not None
+            summary = replace(summary, age=item.age, base_index=base_index, has_published_base=is_published)
         inputs.append(summary if algorithm.sorts_by_order_digest else replace(summary, order_digest=""))
     order = sorted(range(len(inputs)), key=lambda position: get_canonical_sort_key(inputs[position]))
     sorted_inputs = tuple(inputs[position] for position in order)

@@ -14,6 +14,7 @@ class Fault(IntEnum):
     DIVERGENCE = 5
     INPUTS = 6
     IMAGES = 7
+    MISSING_BASE = 8
 
 
 _MESSAGES = {
@@ -40,6 +41,10 @@ _MESSAGES = {
     Fault.INPUTS: (
         "The scale of the member's training inputs is far from that of the other members. Check that they "
         "are divided by 255 and normalised as the others' are, and only once."
+    ),
+    Fault.MISSING_BASE: (
+        "The update is late, and the merge lacks the model of its base_version, so it cannot separate the "
+        "update's change from that of the newer versions. Train again from the latest version."
     ),
     Fault.DIVERGENCE: (
         "Training diverged: the model is less accurate on the member's own samples than its base model. "

@@ -37,6 +37,7 @@ from fedmerge.merge.outliers.labels import (
     read_base_accuracy,
     read_class_sample,
 )
+from fedmerge.merge.outliers.missing_bases import compare_with_round_base
 from fedmerge.merge.outliers.parameters import OutlierParameters
 from fedmerge.merge.parallel import iterate_in_parallel, map_in_parallel
 from fedmerge.merge.reads import ReadBlocks, join_reads
@@ -110,6 +111,7 @@ def measure_component(inputs: AlignedInputs, component: Component) -> Arrays:
         if tensor.role == "buffer" and not is_discrete(tensor):
             # A mask may hold the least float, and buffers take no part in products.
             buffers.append(np.minimum(_measure_buffer(inputs, tensor.name), MAX_MAGNITUDE))
+    data |= compare_with_round_base(inputs, component)
     return data | {
         "layers": np.array(layers).reshape(-1, input_count, 4),
         "sizes": np.array(sizes, np.float64),

@@ -28,5 +28,6 @@ class OutlierParameters:
     max_tested_class_count: int = 512
     max_label_peer_count: int = 6
 
+    discounts_missing_bases: bool = True
     withholds_statistics: bool = True
     """Whether running statistics that one or two inputs changed keep the base's values."""

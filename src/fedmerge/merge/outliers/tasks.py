@@ -48,6 +48,7 @@ from fedmerge.merge.outliers.measurements import (
     measure_class_statistics,
     measure_component,
 )
+from fedmerge.merge.outliers.missing_bases import discount_missing_bases
 from fedmerge.merge.outliers.parameters import OutlierParameters
 from fedmerge.merge.outliers.rejections import is_majority
 from fedmerge.merge.outliers.relation import measure_base_relation
@@ -149,6 +150,8 @@ def _weigh_inputs(
         message = create_report(0.0, faults.min()).message
         raise InvalidInputError(ALL_REJECTED_CODE, f"Every update of the round is faulty. {message}")
     step = compute_step(measured, factors, _read_noise_variances(plan, context), parameters)
+    if parameters.discounts_missing_bases:
+        step *= discount_missing_bases(plan, list(map(context.get_result, keys)), factors, faults)
     if has_fitted_classifier(plan) and _is_backbone_withheld(plan, measured, factors, parameters):
         step = min(step, _WITHHELD_STEP)
     pooled_scale = pool_input_scales(_read_scalars(plan, context, INPUT_SCALE_KEY)[factors > 0])

@@ -17,7 +17,7 @@ from fedmerge.merge.rules import MergeRules
 
 _AVERAGING_PARAMETERS = AveragingParameters(min_mean_step_change_count=0, limits_extrapolation=False)
 _FIT_PARAMETERS = FitParameters(is_enabled=False)
-_OUTLIER_PARAMETERS = OutlierParameters(withholds_statistics=False)
+_OUTLIER_PARAMETERS = OutlierParameters(discounts_missing_bases=False, withholds_statistics=False)
 _CLASSIFIER_PARAMETERS = ClassifierParameters(
     merge_classifier=merge_classifier,
     estimate_first_classes=estimate_classes,
