@@ -113,8 +113,6 @@
 
 | Bug | Test |
 | --- | --- |
-| Admission omits the node's caches | `tests/known_issues/test_resources.py::test_tasks_and_caches_of_a_node_of_4_gb_fit_its_memory` |
-| Catalog changes multiply a merge's memory | `tests/known_issues/test_resources.py::test_catalog_changes_between_uploads_add_no_whole_catalogs_to_the_merge` |
 | Records of offloaded files stay in etcd | `tests/known_issues/test_resources.py::test_metadata_has_no_record_for_each_offloaded_input` |
 | A failed download leaves its `.change` file | `tests/known_issues/test_resources.py::test_download_that_fails_at_the_header_leaves_no_change_file` |
 | Blinded updates are not quantised | No test. Seen once, at full size. |
@@ -123,23 +121,12 @@
 
 | Bug | Test |
 | --- | --- |
-| nginx does not start with one unresolved node | `tests/known_issues/test_proxy_config.py::test_nginx_starts_while_the_name_of_one_node_does_not_resolve` |
 | Uploads over a lossy link are slow | No test. It is a time, which only a benchmark measures. |
 | A coordinator with a slow link is replaced late | No test. It is a time, which only a benchmark measures. |
 | An overloaded coordinator loses its lease | No test. It needs a full-size round. |
 | Slow voters stall a sealed round | No test. Each was seen once, and the second was not reproduced in 8 runs. |
 | Concurrent operator commands starve | No test. Seen once, at full size. |
 | A media error under a result file kills the node | No test. It needs a failing block device. |
-
-### The dashboard
-
-| Bug | Test |
-| --- | --- |
-| Removed versions are not marked | `tests/known_issues/test_dashboard.py::test_version_that_retention_removed_is_marked` |
-| A corrected upload looks rejected | `tests/known_issues/test_dashboard.py::test_rejected_member_whose_correction_was_merged_is_shown_as_merged` |
-| One decrease has two figures | `tests/known_issues/test_dashboard.py::test_withdrawal_has_one_figure_for_its_decrease` |
-| A removed operator gets no reason | `tests/known_issues/test_dashboard.py::test_operator_that_was_removed_is_told_why_the_session_ended` |
-| Long names overlap | `tests/known_issues/test_dashboard.py::test_long_member_names_stay_inside_their_cells` |
 
 ## Limits
 

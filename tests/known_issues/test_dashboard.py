@@ -1,10 +1,10 @@
-"""What the dashboard omits or misstates."""
+"""The dashboard states what the commands state."""
 
 import pytest
 
 from fedmerge.client.operator_access import AccessClient
 from tests.api.federation import Federation
-from tests.known_issues.support import PromiseViolationError, check_promise
+from tests.known_issues.support import check_promise
 from tests.support.browser import open_browser
 from tests.support.operators import add_operator
 from tests.support.waiting import wait_until
@@ -22,7 +22,6 @@ def read_version_row(browser, number):
     return browser.list_texts("#versions tbody tr")[-number]
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="The table ignores `is_removed`.")
 def test_version_that_retention_removed_is_marked(shared_cluster, browser, tmp_path):
     federation = Federation(shared_cluster, tmp_path)
     for seed in range(7):
@@ -35,7 +34,6 @@ def test_version_that_retention_removed_is_marked(shared_cluster, browser, tmp_p
     check_promise("removed" in row.lower(), f"The row of a removed version is {row!r}.")
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="The page reloads without a message.")
 def test_operator_that_was_removed_is_told_why_the_session_ended(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     operator = Federation(cluster, tmp_path).operator
@@ -46,9 +44,6 @@ def test_operator_that_was_removed_is_told_why_the_session_ended(start_cluster, 
         check_promise(any(browser.list_texts("#error")), "The sign-in form gives no reason.")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="Rows keep their minimum height when names wrap."
-)
 def test_long_member_names_stay_inside_their_cells(shared_cluster, browser, tmp_path):
     browser.open_federation(Federation(shared_cluster, tmp_path, MEMBER_NAMES).operator)
     browser.wait_for_text("#members", MEMBER_NAMES[-1])
@@ -59,9 +54,6 @@ def test_long_member_names_stay_inside_their_cells(shared_cluster, browser, tmp_
     check_promise(count == 0, f"{count} of {len(MEMBER_NAMES)} names overflow their cells.")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="Only the open round notes a corrected upload."
-)
 def test_rejected_member_whose_correction_was_merged_is_shown_as_merged(shared_cluster, browser, tmp_path):
     federation = Federation(shared_cluster, tmp_path, quorum=3)
     federation.upload("a", seed=50)
@@ -73,9 +65,6 @@ def test_rejected_member_whose_correction_was_merged_is_shown_as_merged(shared_c
     check_promise(not text or "accepted" in text or "merged" in text, f"The page says only {text!r}.")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="The alert and the table use other units."
-)
 def test_withdrawal_has_one_figure_for_its_decrease(shared_cluster, browser, tmp_path):
     federation = Federation(shared_cluster, tmp_path)
     for seed, score in ((0, 0.71), (10, 0.32)):

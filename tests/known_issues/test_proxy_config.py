@@ -2,17 +2,14 @@
 
 import subprocess
 
-import pytest
-
 from fedmerge.cluster.ports import reserve_free_ports
 from fedmerge.cluster.proxy_config import ProxyConfig
 from fedmerge.protocol.public_address import PublicAddress
-from tests.known_issues.support import PromiseViolationError, check_promise
+from tests.known_issues.support import check_promise
 
 UNRESOLVABLE_HOST = "a" * 64 + ".invalid"  # The label is too long for DNS, so the resolver sends no query.
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="nginx resolves all names at its start.")
 def test_nginx_starts_while_the_name_of_one_node_does_not_resolve(tmp_path):
     def check_config(last_host):
         urls = {host: f"https://{host}:8440" for host in ("127.0.0.1", last_host)}

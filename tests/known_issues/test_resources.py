@@ -17,7 +17,6 @@ from tests.support.federations import start_federation
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Admission omits the node's caches.")
 def test_tasks_and_caches_of_a_node_of_4_gb_fit_its_memory():
     """The limits stand for a full-size round, in which such a node had 1 MB left."""
     memory_bytes = 4 * 10**9
@@ -25,7 +24,6 @@ def test_tasks_and_caches_of_a_node_of_4_gb_fit_its_memory():
     check_promise(total_bytes <= memory_bytes, f"The limits add up to {total_bytes / 1e9:.1f} GB.")
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="A job has every upload's whole spec.")
 def test_catalog_changes_between_uploads_add_no_whole_catalogs_to_the_merge(create_federation, tmp_path):
     """Each node parses every spec of the request, which takes 95 MB for 200,000 names."""
     names = create_class_names(1000)

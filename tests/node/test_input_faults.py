@@ -92,3 +92,26 @@ def test_task_never_sees_a_temporary_change_of_its_input(rows):
     np.testing.assert_array_equal(earlier_read, expected if rows is None else expected[rows])
     with pytest.raises(UnavailableError, match="changed after its verification"):
         context.read_tensor(0, "tensor", rows)
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize(("memory_bytes", "fetch_count"), [(2**30, 5), (2**24, 10)])
+async def test_chunks_that_no_file_takes_are_kept_only_within_the_nodes_memory(
+    tmp_path, memory_bytes, fetch_count
+):
+    fetched_indices = []
+
+    async def open_uncached_chunk(stored_object, index, must_verify):
+        fetched_indices.append(index)
+        return memoryview(bytes(2**20))
+
+    async def fail_to_spill(function):
+        raise OSError("No space left on device")
+
+    storage = SimpleNamespace(
+        open_uncached_chunk=open_uncached_chunk, spill_pool=SimpleNamespace(run_function=fail_to_spill)
+    )
+    open_chunks = OpenChunks(SimpleNamespace(objects={0: None}), storage, tmp_path, memory_bytes)
+    for index in [*range(5)] * 2:
+        await asyncio.wrap_future(open_chunks.request_chunk(ChunkReference(0, index)))
+    assert len(fetched_indices) == fetch_count

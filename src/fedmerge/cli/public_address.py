@@ -102,6 +102,11 @@ def print_proxy_config(
     urls = {node.name: node.url for node in status.nodes if node.state not in ("lost", "removed")}
     config = ProxyConfig(address, urls, bind_address, port or address.port, ca_path, certificate_path)
     text = config.render_haproxy() if program == "haproxy" else config.render_nginx()
+    if program == "nginx":
+        for name in (name for name, addresses in config.node_addresses.items() if not addresses):
+            typer.echo(
+                f"Node {name} is omitted, because the host of {urls[name]} does not resolve.", err=True
+            )
     if as_json:
         print_json({"config": text})
     else:

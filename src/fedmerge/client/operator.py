@@ -426,7 +426,9 @@ class OperatorClient(BaseClient):
         chain = [ancestor.manifest for ancestor in self._list_chain(exported, inputs.version)]
         export = ExportDirectory(output_directory)
         request = inputs.request
-        export.write_documents(request, {key: self.get_spec(key) for key in request.spec_digests}, chain)
+        export.write_documents(
+            request, {key: self.get_spec(key) for key in request.exported_spec_digests}, chain
+        )
         for model in request.models:
             self.download_model(model.version, export.get_base_path(request, model))
         self.download_model(exported, export.model_path)

@@ -2,8 +2,10 @@
 
 import ipaddress
 import re
+import socket
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cached_property
 from urllib.parse import urlsplit
 
 from fedmerge.cluster.certificates import get_dns_name
@@ -76,7 +78,14 @@ class ProxyConfig:
 
     def render_nginx(self) -> str:
         """Return a top-level ``stream`` block, or with ``certificate_path`` blocks for the ``http`` block."""
-        upstream = [f"    server {urlsplit(url).netloc} fail_timeout=3s;" for url in self.node_urls.values()]
+        upstream = [
+            f"    server {address} fail_timeout=3s;  # {name}"
+            for name, addresses in self.node_addresses.items()
+            for address in addresses
+        ]
+        if not upstream:
+            message = "No node's host name resolves on this machine. Run the command on the proxy's host."
+            raise InvalidInputError("invalid_arguments", message)
         if self.certificate_path is None:
             server = [
                 f"listen {self._listen_address};",
@@ -120,10 +129,27 @@ class ProxyConfig:
         lines += ["server {", *_indent_lines(server), "}"]
         return "\n".join(lines if self.certificate_path else ["stream {", *_indent_lines(lines), "}"]) + "\n"
 
+    @cached_property
+    def node_addresses(self) -> dict[str, list[str]]:
+        """nginx gets IP addresses, because it does not start while any name in an upstream is unresolved."""
+        return {name: _resolve_url(url) for name, url in self.node_urls.items()}
+
     @property
     def _listen_address(self) -> str:
-        host = f"[{self.bind_address}]" if ":" in self.bind_address else self.bind_address
-        return f"{host}:{self.port}"
+        return _format_address(self.bind_address, self.port)
+
+
+def _resolve_url(url: str) -> list[str]:
+    parts = urlsplit(url)
+    try:
+        results = socket.getaddrinfo(parts.hostname, parts.port, type=socket.SOCK_STREAM)
+    except (socket.gaierror, UnicodeError):
+        return []
+    return sorted({_format_address(str(address[0]), int(address[1])) for *_, address in results})
+
+
+def _format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def _indent_lines(lines: list[str]) -> list[str]:

@@ -108,7 +108,7 @@ class ExportDirectory:
 
     def load_specs(self, request: MergeRequest) -> dict[str, ModelSpec]:
         specs = {}
-        for digest in request.spec_digests:
+        for digest in request.exported_spec_digests:
             path = self._get_spec_path(request, digest)
             specs[digest] = _load_document(ModelSpec, path, "invalid_spec")
             _check_digest(path, specs[digest].digest, digest)

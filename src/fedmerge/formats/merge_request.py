@@ -87,8 +87,13 @@ class MergeRequest(StoredDocument):
 
     @property
     def spec_digests(self) -> set[str]:
-        references: list[ModelReference | RequestInput] = [*self.models, *self.inputs]
-        return {self.spec_digest, *(reference.spec_digest for reference in references)}
+        """The specs that the merge reads. An input's differs only in its catalog, which no task reads."""
+        return {self.spec_digest, *(model.spec_digest for model in self.models)}
+
+    @property
+    def exported_spec_digests(self) -> set[str]:
+        """An offline replay also validates each input against its own spec."""
+        return self.spec_digests | {item.spec_digest for item in self.inputs}
 
     def list_inputs(self, kind: InputKind) -> list[RequestInput]:
         return [item for item in self.inputs if item.kind == kind]

@@ -12,15 +12,18 @@ from fedmerge.membership.view import Membership
 from fedmerge.merge.algorithms import NEWEST_ALGORITHM_VERSION, get_algorithm
 from fedmerge.merge.graph import MergePlan
 from fedmerge.merge.memory import MemoryEstimate, estimate_with_result_files
+from fedmerge.storage.settings import StorageSettings
 
-_TASK_MEMORY_FRACTION = 0.5
+COPY_MEMORY_FRACTION = 0.125  # The most that a job's fetched chunks take.
+_TASK_MEMORY_FRACTION = 0.5  # Of the memory that the node and its caches leave.
 _NODE_BYTES = 450 * 10**6  # The node and its fork server, with the kernels and the transfer buffers.
 _ESTIMATED_RANK = 32  # That of ``KroneckerBytes``.
 
 
 def compute_task_budget(memory_bytes: int) -> int:
     """Return the bytes that a node's concurrent tasks share. A task that needs more runs alone."""
-    return max(int((memory_bytes - _NODE_BYTES) * _TASK_MEMORY_FRACTION), 1)
+    cache_bytes = StorageSettings.cache_bytes + int(memory_bytes * COPY_MEMORY_FRACTION)
+    return max(int((memory_bytes - _NODE_BYTES - cache_bytes) * _TASK_MEMORY_FRACTION), 1)
 
 
 def compute_rank_factor(entries: Iterable[TensorEntry]) -> float:

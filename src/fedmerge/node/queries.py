@@ -186,7 +186,13 @@ async def _read_earlier_rejections(node: NodeContext, federation: Federation) ->
     """The merge rejects uploads just before a round ends, so polls of the status miss those."""
     numbers = {federation.round.number - 1, federation.last_published_round} - {0}
     rejections = [
-        EarlierRejection(round=number, member=entry.member, code=rejection.code, message=rejection.message)
+        EarlierRejection(
+            round=number,
+            member=entry.member,
+            code=rejection.code,
+            message=rejection.message,
+            has_accepted_upload=bool(entry.accepted),
+        )
         for number in sorted(numbers, reverse=True)
         for entry in await node.repository.list_participations(federation.name, number)
         for rejection in entry.rejections

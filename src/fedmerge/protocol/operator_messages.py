@@ -321,7 +321,10 @@ class VersionList(Schema):
 
 
 class EarlierRejection(RejectedUpload):
+    """With ``has_accepted_upload``, ``round`` accepted another upload of the member."""
+
     round: int
+    has_accepted_upload: bool = False
 
 
 class CancelledRound(Schema):

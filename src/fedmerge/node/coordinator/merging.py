@@ -57,7 +57,7 @@ async def load_job(
         else:
             summary = summaries[str(item.upload_id)]
             stored_object = await read_object(node, federation_name, item)
-        order_digest = compute_order_digest(specs[item.spec_digest], summary)
+        order_digest = compute_order_digest(specs[request.spec_digest], summary)
         return JobInput(
             summary.sample_count,
             summary.entries,

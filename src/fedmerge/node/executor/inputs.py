@@ -1,6 +1,7 @@
 """Opens the chunks of a job's inputs on the event loop, for the threads that serve its tasks."""
 
 import asyncio
+import math
 import shutil
 import tempfile
 import threading
@@ -15,6 +16,7 @@ from pathlib import Path
 from fedmerge.errors import UnavailableError
 from fedmerge.merge.graph import Task, TensorReference
 from fedmerge.merge.reads import list_blocks
+from fedmerge.node.capacity import COPY_MEMORY_FRACTION
 from fedmerge.node.executor.job import ChunkReference, InputCatalog
 from fedmerge.node.executor.process_connection import MAX_DESCRIPTOR_COUNT
 from fedmerge.node.executor.stripe_reader import StripeReader
@@ -65,8 +67,15 @@ class OpenChunks:
     one moves to an unlinked file, where it occupies the page cache instead of the node's memory.
     """
 
-    def __init__(self, catalog: InputCatalog, storage: StorageService, spill_directory: Path) -> None:
+    def __init__(
+        self,
+        catalog: InputCatalog,
+        storage: StorageService,
+        spill_directory: Path,
+        memory_bytes: float = math.inf,
+    ) -> None:
         self.catalog = catalog
+        self._max_copied_bytes = min(_MAX_COPIED_BYTES, memory_bytes * COPY_MEMORY_FRACTION)
         self._storage = storage
         self._stripe_reader = StripeReader(catalog, storage)
         self._spill_directory = spill_directory
@@ -89,7 +98,9 @@ class OpenChunks:
                     self._open_chunk(chunk), self._loop
                 )
             self._futures.move_to_end(chunk)
-            while self._copied_byte_count > _MAX_COPIED_BYTES or len(self._futures) > _MAX_OPEN_CHUNK_COUNT:
+            while (
+                self._copied_byte_count > self._max_copied_bytes or len(self._futures) > _MAX_OPEN_CHUNK_COUNT
+            ):
                 self._copied_byte_count -= self._copied_sizes.pop(self._futures.popitem(last=False)[0], 0)
             return future
 

@@ -75,7 +75,7 @@ class EntryTable(Schema):
 
 
 class JobDocument(Schema):
-    """A job as workers receive it. Inputs with equal specs and entries share one of ``tables``.
+    """A job as workers receive it. Inputs with equal entries share one of ``tables``.
 
     The inputs at ``striped_positions`` are read through stripes, in that order.
     """
@@ -97,11 +97,11 @@ class JobDocument(Schema):
 
         Live nodes hold the inputs at ``held_positions``. The archive returns only whole chunks.
         """
-        table_indices: dict[tuple[str, tuple[TensorEntry, ...]], int] = {}
+        table_indices: dict[tuple[TensorEntry, ...], int] = {}
         # Equal inputs usually share their entries, so each distinct object is hashed once.
-        keys = [(a.spec_digest, id(b.entries)) for a, b in zip(job.request.inputs, job.inputs, strict=True)]
+        keys = [id(item.entries) for item in job.inputs]
         indices_by_key = {
-            key: table_indices.setdefault((key[0], item.entries), len(table_indices))
+            key: table_indices.setdefault(item.entries, len(table_indices))
             for key, item in dict(zip(keys, job.inputs, strict=True)).items()
         }
         inputs = tuple(
@@ -114,10 +114,12 @@ class JobDocument(Schema):
             )
             for key, item in zip(keys, job.inputs, strict=True)
         )
-        tables = [EntryTable(spec_digest=digest, entries=entries) for digest, entries in table_indices]
+        tables = [
+            EntryTable(spec_digest=job.request.spec_digest, entries=entries) for entries in table_indices
+        ]
         if job.request.algorithm_version >= _MIN_SHARING_ALGORITHM_VERSION:
             tables[1:] = [_share_entries(table, tables[0]) for table in tables[1:]]
-        shared_entries = [entries for _, entries in table_indices]
+        shared_entries = list(table_indices)
         striped = {
             i: shared_entries[inputs[i].table_index] for i in _select_striped_positions(job, held_positions)
         }

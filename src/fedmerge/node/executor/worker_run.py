@@ -174,7 +174,9 @@ class WorkerRun:
         )
         await asyncio.wait([asyncio.wrap_future(self._job_transfer)])
         self._object_ids = [stored_object.object_id for stored_object in catalog.objects.values()]
-        self._open_chunks = OpenChunks(catalog, self._resources.storage, self._resources.spill_directory)
+        self._open_chunks = OpenChunks(
+            catalog, self._resources.storage, self._resources.spill_directory, memory_bytes
+        )
         self._cleanup.callback(self._open_chunks.close)
         if catalog.pending_indices and not self._is_closed:
             self._start_background_task(self._report_arrivals(catalog))

@@ -8,12 +8,14 @@ import { renderVersions } from "./versions.js";
 
 const TOKEN_KEY = "fedmerge-operator-token";
 const NODES_KEY = "fedmerge-other-nodes";
+const SIGN_OUT_REASON_KEY = "fedmerge-sign-out-reason";
 const POLL_INTERVAL_MILLISECONDS = 2000;
 const HIDDEN_POLL_INTERVAL_MILLISECONDS = 10000; // A hidden tab shows only the alert count in its title.
 const SLOW_RESPONSE_MILLISECONDS = 3000;
 const REQUEST_TIMEOUT_MILLISECONDS = 15000;
 const NO_RESPONSE_MESSAGE = "This node does not answer.";
 const WRONG_TOKEN_MESSAGE = "The token is not an operator's.";
+const REVOKED_TOKEN_MESSAGE = "The session has ended: its token was replaced, or its operator was removed.";
 
 const getElement = (id) => document.getElementById(id);
 
@@ -117,9 +119,11 @@ async function pollOverview() {
   const response = await fetchOverview(token);
   isPolling = false;
   if ([401, 403].includes(response.status)) {
-    if (report !== null) return signOut(); // The token was revoked, or has expired.
+    const { code, message } = response.body.error ?? {};
+    const reason = ["token_expired", "token_suspended"].includes(code) ? message : null;
+    if (report !== null) return signOut(reason ?? REVOKED_TOKEN_MESSAGE);
     sessionStorage.clear();
-    showError(["token_expired", "token_suspended"].includes(response.body.error?.code) ? response.body.error.message : WRONG_TOKEN_MESSAGE);
+    showError(reason ?? WRONG_TOKEN_MESSAGE);
     return pollOverview();
   }
   pollTimer = setTimeout(pollOverview, document.hidden ? HIDDEN_POLL_INTERVAL_MILLISECONDS : POLL_INTERVAL_MILLISECONDS);
@@ -138,15 +142,16 @@ function submitToken(event) {
   pollOverview();
 }
 
-/** The reload discards the data. */
-function signOut() {
+/** The reload discards the data. The sign-in form then shows `reason`. */
+function signOut(reason) {
   sessionStorage.clear();
+  if (reason) sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
   getElement("report").hidden = true;
   location.reload();
 }
 
 getElement("sign-in").addEventListener("submit", submitToken);
-getElement("sign-out").addEventListener("click", signOut);
+getElement("sign-out").addEventListener("click", () => signOut());
 getElement("federation").addEventListener("change", (event) => (location.hash = event.target.value));
 getElement("member-filter").addEventListener("input", renderReport);
 addEventListener("hashchange", renderReport);
@@ -157,4 +162,6 @@ const removeToken = () => sessionStorage.removeItem(TOKEN_KEY);
 getElement("error").addEventListener("click", (event) => event.target.matches("a") && addEventListener("pagehide", removeToken));
 addEventListener("pageshow", (event) => event.persisted && signOut());
 if (performance.getEntriesByType("navigation")[0]?.type !== "reload") removeToken();
+if (sessionStorage.getItem(SIGN_OUT_REASON_KEY)) showError(sessionStorage.getItem(SIGN_OUT_REASON_KEY));
+sessionStorage.removeItem(SIGN_OUT_REASON_KEY);
 pollOverview();

@@ -156,14 +156,16 @@ export function renderMembers({ status, federation, earlier_rejections: earlierR
 
 function renderRejections(status, earlierRejections, matchesFilter) {
   const acceptedNames = new Set(status.accepted_members);
-  const current = status.rejected_uploads.map((rejection) => ({ ...rejection, round: status.round }));
+  const current = status.rejected_uploads.map((rejection) => ({
+    ...rejection,
+    round: status.round,
+    has_accepted_upload: acceptedNames.has(rejection.member),
+  }));
   const rejections = [...current, ...earlierRejections].filter((rejection) => matchesFilter(rejection.member));
   const omittedCount = rejections.length - MAX_REJECTION_ROW_COUNT;
-  const describeReason = ({ member, message, round }) => [
+  const describeReason = ({ message, has_accepted_upload: hasAcceptedUpload }) => [
     message,
-    round === status.round &&
-      acceptedNames.has(member) &&
-      createText("muted", " Another upload of this member was accepted."),
+    hasAcceptedUpload && createText("muted", " Another upload of this member was accepted."),
   ];
   const columns = [
     ["Rejected upload", (rejection) => rejection.member],

@@ -123,8 +123,13 @@ function describeRefit({ refitted_version: number, status, review }) {
   return `v${number}${status !== "withdrawn" && isApproved ? "" : ", not deployed"}`;
 }
 
-function describeReview({ reference_version: reference, change, absolute_change: difference, report_count: count }) {
+/** A decrease that withdraws a version has the figure of its alert, which is the one that decided. */
+function describeReview(review) {
+  const { reference_version: reference, change, absolute_change: difference, report_count: count } = review;
   if (reference === null) return `First version with enough reports (${formatCount(count)}).`;
+  if (review.verdict === "withdrawn" || review.is_withdrawal_suspended) {
+    return `Scores ${formatPercent(-review.total_change, 0)} less than the best approved version, median of ${formatCount(count, "report")}.`;
+  }
   const [value, unit] = difference == null ? [change, "% of the larger score"] : [difference, " points"];
   const median = `${value < 0 ? "−" : "+"}${Number(Math.abs(100 * value).toFixed(1))}${unit}`;
   return `${median} against v${reference}, median of ${formatCount(count, "report")}.`;
@@ -150,6 +155,7 @@ export function renderVersions(overview) {
   const columns = [
     ["Version", (row) => createElement("strong", { title: `SHA-256 ${row.model_digest}` }, `v${row.version}`)],
     ["Status", (row) => createText(`badge ${row.status}`, row.status)],
+    rows.some((row) => row.is_removed) && ["Model", (row) => (row.is_removed ? "Removed" : "Kept")],
     ["Published (UTC)", (row) => formatTime(row.published_at)],
     ["Inputs", countInputs, "number"],
     rows.some((row) => row.carried_input_count) && ["Carried", (row) => formatCount(row.carried_input_count), "number"],
