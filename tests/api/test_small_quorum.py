@@ -54,3 +54,35 @@ def test_update_under_two_members_credentials_counts_once(shared_cluster, tmp_pa
     assert len({item.digest for item in manifest.inputs}) == 3
     with pytest.raises(UploadRejectedError, match="duplicate_update"):
         members[member].upload(create_update(0))
+
+
+def test_copy_of_a_merged_update_enters_no_second_merge(shared_cluster, tmp_path):
+    federation = Federation(shared_cluster, tmp_path, quorum=3)
+    members, first = federation.members, federation.publish_round()
+    updates = [create_update(10 + index, first) for index in range(4)]
+    receipts = [members[name].upload(update) for name, update in zip("abc", updates, strict=False)]
+    second = members["a"].wait_for_version(receipts[0], DEFAULT_TIMEOUT_SECONDS)
+    members["b"].upload(updates[0])
+    receipts = [members[name].upload(create_update(20 + index, second)) for index, name in enumerate("ac")]
+    status = wait_until(
+        lambda: ((item := federation.operator.get_status()).rejected_uploads or item.round > 3) and item
+    )
+    assert [(item.member, item.code) for item in status.rejected_uploads] == [("b", "duplicate_update")]
+    with pytest.raises(UploadRejectedError, match="duplicate_update"):
+        members["b"].upload(updates[0])
+    members["b"].upload(updates[3])  # A late update that is no copy.
+    manifest = members["a"].wait_for_version(receipts[0], DEFAULT_TIMEOUT_SECONDS).manifest
+    assert updates[3].digest in {item.digest for item in manifest.inputs}
+
+
+def test_rejected_copy_can_be_sent_again_once_the_other_is_rejected(shared_cluster, tmp_path):
+    federation = Federation(shared_cluster, tmp_path, quorum=3)
+    members = federation.members
+    receipts = {name: members[name].upload(create_update(int(name == "c"))) for name in "abc"}
+    (rejection,) = wait_until(lambda: federation.operator.get_status().rejected_uploads)
+    (other,) = set("ab") - {rejection.member}
+    federation.operator.reject_input(other, round_number=1)
+    receipt = members[rejection.member].upload(create_update(0))
+    members[other].upload(create_update(2))
+    manifest = members["c"].wait_for_version(receipts["c"], DEFAULT_TIMEOUT_SECONDS).manifest
+    assert (rejection.member, receipt.digest) in [(item.member, item.digest) for item in manifest.inputs]

@@ -4,6 +4,7 @@ Every record that is read here belongs to the uploading member, or is a public m
 """
 
 from fedmerge.errors import UploadRejectedError
+from fedmerge.formats.merge_request import MergeRequest, RequestInput
 from fedmerge.protocol.messages import (
     ALREADY_CANCELLED_CODE,
     ALREADY_REJECTED_CODE,
@@ -31,14 +32,16 @@ async def find_counted_upload(
         if status is not None and status.receipt is not None:
             return status
         if status is not None and status.reason is not None and status.reason.code == "duplicate_update":
-            raise UploadRejectedError(status.reason.code, status.reason.message)  # The other copy counts.
+            upload = await read_upload(reader, federation.name, status.upload_id)
+            if upload.digest in await _list_merged_digests(reader, federation, upload.base_version):
+                raise UploadRejectedError(status.reason.code, status.reason.message)
     if origin.training is None:
         return None
     # A seeded program can repeat a rejected update's bytes in a new training, so only the id refuses.
     if status := await _find_accepted_upload(reader, federation, member, origin.training.id):
         if status.reason is None:
             raise _create_duplicate_error(status.round)
-        if not await _is_lost(reader, federation, status):
+        if status.reason.code != "duplicate_update" and not await _is_lost(reader, federation, status):
             raise UploadRejectedError(
                 ALREADY_CANCELLED_CODE if status.reason.code == "round_cancelled" else ALREADY_REJECTED_CODE,
                 f"Round {status.round} accepted this training and then rejected it with "
@@ -46,6 +49,31 @@ async def find_counted_upload(
             )
     await _refuse_overlapping_training(reader, federation, member, origin.training.start_version)
     return None
+
+
+async def find_copies(reader: Reader, federation: Federation, request: MergeRequest) -> list[RequestInput]:
+    """Return the inputs with the digest of an earlier input, of ``request`` or of a published version.
+
+    A copy would fill the quorum, and count as a second input that hides a third.
+    """
+    late_bases = [item.base_version for item in request.inputs if item.age]
+    digests = await _list_merged_digests(reader, federation, min(late_bases)) if late_bases else set()
+    copies = []
+    for item in request.inputs:
+        if item.digest in digests:
+            copies.append(item)
+        digests.add(item.digest)
+    return copies
+
+
+async def _list_merged_digests(reader: Reader, federation: Federation, base_version: int) -> set[str]:
+    """Return the input digests of the versions that can include an update of ``base_version``."""
+    numbers = [number for number in federation.list_version_numbers() if number > base_version]
+    digests: set[str] = set()
+    for number in numbers[-_MAX_SEARCHED_VERSION_COUNT:]:
+        manifest = (await read_version(reader, federation.name, number)).manifest
+        digests.update(item.digest for item in manifest.inputs)
+    return digests
 
 
 async def _find_accepted_upload(

@@ -33,6 +33,7 @@ from fedmerge.node.executor.result_files import CorruptResultError
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
 from fedmerge.rounds import lifecycle, merge_requests, progression
 from fedmerge.rounds.in_memory import DUPLICATE_REPORT
+from fedmerge.rounds.repeated_trainings import find_copies
 from fedmerge.rounds.keys import FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Federation, MergeActivity
 from fedmerge.rounds.review import reviews
@@ -193,9 +194,7 @@ class RoundDriver:
                             digests=[item.digest for item in carried],
                             reason="An earlier release carried these updates, but no update is merged twice.",
                         )
-                    first_inputs = {item.digest: item for item in reversed(request.inputs)}
-                    if copies := [item for item in request.inputs if item is not first_inputs[item.digest]]:
-                        # A copy would fill the quorum, and count as a second input that hides a third.
+                    if copies := await find_copies(self._repository, federation, request):
                         return await self._reject_inputs(seal_id, request, copies, DUPLICATE_REPORT)
                     is_retry = result is not None
                     if result is None:

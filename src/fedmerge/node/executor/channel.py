@@ -17,7 +17,7 @@ from fedmerge.relay.bodies import HttpBody, read_into
 
 # Increment the number in a release that changes a task's key or result. Nodes with different task graphs then
 # refuse each other's channels, and a merge runs on the nodes of its coordinator's release.
-CHANNEL_PATH = "/internal/task-graphs/3/merges/{run_id}"
+CHANNEL_PATH = "/internal/task-graphs/4/merges/{run_id}"
 RESULT_PATH = CHANNEL_PATH + "/result"
 OUTPUT_PATH = CHANNEL_PATH + "/output"
 KEEPALIVE_INTERVAL_SECONDS = 0.25
