@@ -33,9 +33,9 @@ from fedmerge.node.executor.result_files import CorruptResultError
 from fedmerge.node.watcher import POLL_INTERVAL_SECONDS
 from fedmerge.rounds import lifecycle, merge_requests, progression
 from fedmerge.rounds.in_memory import DUPLICATE_REPORT
-from fedmerge.rounds.repeated_trainings import find_copies
 from fedmerge.rounds.keys import FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Federation, MergeActivity
+from fedmerge.rounds.repeated_trainings import find_copies
 from fedmerge.rounds.review import reviews
 from fedmerge.storage.health import has_lost_chunk
 from fedmerge.storage.records import StoredFile
