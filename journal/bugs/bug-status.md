@@ -92,7 +92,6 @@
 | A moderately diverged majority is merged | `tests/known_issues/test_screening.py::test_majority_that_diverged_moderately_is_rejected` |
 | Random weights without a gain are not rejected | `tests/known_issues/test_screening.py::test_random_weights_with_a_step_count_are_rejected` |
 | An honest member that learns most is discounted | `tests/known_issues/test_screening.py::test_only_member_that_learns_with_a_loss_function_keeps_its_weight` |
-| A JAX member that normalises in `apply` is rejected | `tests/jax/checks.py::test_normalization_inside_apply_reports_no_other_input_scale` |
 | An embedding model is taken for a classifier | `tests/known_issues/test_ambiguous_inputs.py::test_unnormalized_embedding_model_with_labels_below_its_width_is_refused` |
 | A refused program has already reported | `tests/known_issues/test_ambiguous_inputs.py::test_program_that_is_refused_for_its_normalization_leaves_no_report` |
 | A title becomes a class | `tests/known_issues/test_ambiguous_inputs.py::test_title_without_a_known_word_is_refused` |
@@ -102,19 +101,14 @@
 
 | Bug | Test |
 | --- | --- |
-| `start_round` overwrites a loaded checkpoint | `tests/known_issues/test_lost_data.py::test_checkpoint_that_is_loaded_before_start_round_is_not_overwritten_silently` |
-| An average of Lightning checkpoints has the wrong class order | `tests/integrations/test_lightning_evidence.py::test_average_of_checkpoints_is_uploaded_under_the_right_names` |
-| A script's own `state_dict` has the catalog's rows | `tests/integrations/test_lightning_evidence.py::test_state_dictionary_that_the_script_saves_itself_follows_its_labels` |
-| `save_pretrained` in a round has the catalog's rows | `tests/integrations/test_transformers_evidence.py::test_copy_of_the_model_that_a_callback_saves_follows_the_labels` |
+| A script's own `state_dict` has the catalog's rows | `tests/integrations/test_row_order.py::test_state_dictionary_of_a_member_with_a_part_of_the_catalog_follows_its_labels` |
 | A rejected training of SDK 0.4.0 is uploaded again | No test. It needs two releases. |
-| An export is not replaced atomically | `tests/torch/test_deployed_model.py::test_interrupted_export_leaves_a_complete_export` |
 
 ### Resources that no limit counts
 
 | Bug | Test |
 | --- | --- |
 | Records of offloaded files stay in etcd | `tests/known_issues/test_resources.py::test_metadata_has_no_record_for_each_offloaded_input` |
-| A failed download leaves its `.change` file | `tests/known_issues/test_resources.py::test_download_that_fails_at_the_header_leaves_no_change_file` |
 | Blinded updates are not quantised | No test. Seen once, at full size. |
 
 ### Slow links and overloaded machines
@@ -174,6 +168,8 @@ Each file names its tests. A case that remains is among the open bugs.
 - [Models that a script saved or loaded in a round had the wrong class order](callback-saved-models-had-wrong-rows.md)
 - [A callback uploaded other weights than the script had trained](callback-uploaded-other-weights.md)
 - [A callback uploaded an unfinished training, or lost a finished one](callback-uploaded-unfinished-training.md)
+- [A failed download left its `.change` file](change-file-left-behind.md)
+- [A checkpoint that was loaded before `start_round` was overwritten silently](checkpoint-overwritten-by-start-round.md)
 - [A restart undid `set-zones --clear`](cleared-zones-return.md)
 - [Reading the configuration during a round stopped the next one](configuration-read-during-a-round.md)
 - [A node of an earlier release started on data that it damages](earlier-release-damages-newer-data.md)
@@ -189,6 +185,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [An interrupted export mixed two versions](interrupted-export-mixes-versions.md)
 - [A JAX member continued a round whose base was refused](jax-continues-unmergeable-round.md)
 - [A layer that an Optax optimizer froze was moved and uploaded](jax-frozen-layer-moves.md)
+- [A JAX member that normalised inside `apply` was rejected](jax-normalization-in-apply.md)
 - [Files at and beyond the documented limits](large-files-and-specs.md)
 - [A restore or the archive lacked a large spec](large-spec-is-lost.md)
 - [`load_version` in the body of `iterate_rounds` discarded the training](load-version-in-the-round-loop.md)
@@ -203,6 +200,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [An outdated cluster deleted later versions from the archive and the disks](outdated-cluster-deletes-from-the-archive.md)
 - [A second job's update entered the next round](overlapping-job-fills-next-round.md)
 - [The cluster overstated what it survives](overstated-fault-tolerance.md)
+- [Without an initial model, a member's own classifier was permuted, and a `peft` model refused](own-classifier-rows.md)
 - [An earlier backup of the same history counted as diverged](paged-audit-entry-counts-as-divergence.md)
 - [A history page took the tombstones of a later erasure](page-moves-erasure-tombstones.md)
 - [A recovery understated its losses](recovery-understated-its-losses.md)
@@ -220,6 +218,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A round erased the classes that it had no samples of](rounds-erase-classes-without-samples.md)
 - [A proxy's error or a restore discarded a saved update](saved-update-discarded.md)
 - [Scores and error rates did not describe the deployed model](scores-of-another-model.md)
+- [A script's own checkpoints had the catalog's row order](script-checkpoints-in-catalog-order.md)
 - [Requests for a second admin were evicted, or matched other values](second-admin-requests.md)
 - [A reference file of few samples lowered the accuracy](small-reference-file.md)
 - [A version changed between its selection and its use](stale-version-selection.md)

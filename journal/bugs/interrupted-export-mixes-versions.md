@@ -6,12 +6,13 @@
 
 **Cause.** The files were flushed and renamed one after another.
 
-**Fix.** All files are flushed first. The old weights are then deleted, and the new ones are renamed last. The replacement is still not
-atomic: a kill between the renames leaves no weights. Two atomic designs were rejected without being built. Exchanging the directory leaves
-a container's bind mount on the deleted one, and cannot carry the member's other files. Symbolic links through one switched link make the
-files of an export depend on a hidden directory, which copying tools treat differently.
+**Fix.** All files are flushed first. Each name then becomes a symbolic link through one link in a hidden directory, a rename switches that
+link from the old files to the new ones, and each new file replaces its link (`client/file_switch.py`). The result has only regular files.
+Exchanging the directory was rejected, because it leaves a container's bind mount on the deleted one. Permanent links were rejected, because
+copying tools treat them differently.
 
-**Cost.** A store that opens the directory between the renames gets an error, where it could get a mixed model.
+**Cost.** Five more syncs of directories. After a kill, the files stay links until the next export. Without symbolic and hard links, the old
+weights are deleted first and the new ones renamed last, so a kill can leave no weights, but no mixed model.
 
-**Tests.** `test_interrupted_export_leaves_no_weights_beside_another_description`, and as `xfail`
-`test_interrupted_export_leaves_a_complete_export`, in tests/torch/test_deployed_model.py.
+**Tests.** tests/client/test_file_switch.py, and `test_interrupted_export_leaves_a_complete_export` and
+`test_interrupted_export_leaves_no_weights_beside_another_description` in tests/torch/test_deployed_model.py.

@@ -9,6 +9,7 @@ import time
 import pytest
 
 from fedmerge import merge_updates
+from fedmerge.client.cache import evict_unused_models
 from fedmerge.formats.digest import compute_file_digest
 
 DAY_SECONDS = 86400
@@ -72,3 +73,12 @@ def test_forked_child_does_not_keep_the_lock_of_a_download(tmp_path):
         assert (parent.stdout.readline(), parent.wait()) == (b"\n", 0)
         with (tmp_path / "model.partial").open() as file:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)  # Raises while the child holds the lock.
+
+
+def test_change_files_of_an_abandoned_download_are_evicted(tmp_path):
+    (directory := tmp_path / "models").mkdir()
+    for suffix in ("partial", "change", "change.partial"):
+        (path := directory / f"{'0' * 64}.safetensors.{suffix}").touch()
+        set_use_time(path, age_in_days=2)
+    evict_unused_models(directory)
+    assert list(directory.iterdir()) == []

@@ -35,11 +35,11 @@ class ImageFederation(CatalogFederation):
         super().__init__(create_federation, directory, create_model(4), IMAGES[:2])
         self.create_model = create_model
 
-    def train_plain_loop(self, index=3, label_smoothing=0.0, has_mixup=False):
+    def train_plain_loop(self, index=3, label_smoothing=0.0, has_mixup=False, class_names=LABEL_NAMES):
         """Return a member before ``finish_round``."""
         batches = list(zip(IMAGES.split(BATCH_SIZE), LABELS.split(BATCH_SIZE), strict=True))
         member = fedmerge.torch.Member(
-            self.paths[index], self.create_model(3), batches, class_names=LABEL_NAMES
+            self.paths[index], self.create_model(3), batches, class_names=class_names
         )
         member.start_round()
         member.attach_optimizer(optimizer := create_optimizer(member.model.train()))

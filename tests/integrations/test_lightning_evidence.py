@@ -221,7 +221,6 @@ def test_reused_callbacks_forget_the_earlier_round(federation, tmp_path):
     assert torch.load(reused[0].best_model_path)["averaging_state"]["n_averaged"] == len(LOADER)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a digest tells the two orders apart.")
 def test_average_of_checkpoints_is_uploaded_under_the_right_names(federation, tmp_path):
     class AveragedCheckpointModule(NetworkModule):
         def on_train_end(self):
@@ -237,7 +236,6 @@ def test_average_of_checkpoints_is_uploaded_under_the_right_names(federation, tm
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="state_dict has the catalog's rows in a round.")
 def test_state_dictionary_that_the_script_saves_itself_follows_its_labels(federation, tmp_path):
     class SavingModule(NetworkModule):
         def on_train_end(self):

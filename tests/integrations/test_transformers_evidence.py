@@ -261,7 +261,6 @@ def test_stop_while_a_resumed_job_skips_its_stream_uploads_nothing(federation, t
     assert trainer.state.global_step == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only Trainer's own model converts its rows.")
 def test_copy_of_the_model_that_a_callback_saves_follows_the_labels(federation, tmp_path):
     class Saver(transformers.TrainerCallback):
         def __init__(self, model):

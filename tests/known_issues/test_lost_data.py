@@ -77,9 +77,6 @@ def test_late_update_whose_base_is_unreadable_is_rejected_or_undoes_no_round():
     check_promise(fraction < 0.03, f"The version undoes {fraction:.0%} of its base's round.")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="Only the optimizer's state has a round's progress."
-)
 def test_checkpoint_that_is_loaded_before_start_round_is_not_overwritten_silently(
     create_federation, tmp_path, caplog, recwarn
 ):

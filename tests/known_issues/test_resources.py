@@ -52,7 +52,6 @@ def test_metadata_has_no_record_for_each_offloaded_input(start_cluster, tmp_path
     check_promise(count == 0, f"The metadata still has {count} object records of round 1.")
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Nothing evicts a `.change` file.")
 def test_download_that_fails_at_the_header_leaves_no_change_file(shared_cluster, tmp_path, monkeypatch):
     def refuse_header(*_):
         raise UnavailableError("cluster_unreachable", "No node answered.")

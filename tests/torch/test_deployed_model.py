@@ -221,9 +221,6 @@ def test_interrupted_export_leaves_no_weights_beside_another_description(allianc
             assert path.read_bytes() == alliance.operator.download_model(number).read_bytes()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=fedmerge.IntegrityError, reason="An export's files are renamed singly."
-)
 def test_interrupted_export_leaves_a_complete_export(alliance, tmp_path, monkeypatch):
     for _ in interrupt_exports(alliance, tmp_path / "store", monkeypatch):
         alliance.operator.verify_model(tmp_path / "store")

@@ -19,6 +19,7 @@ from tests.torch.stream_training import (
     TrainingProcess,
     create_model,
     create_unsent_update,
+    train_batches,
 )
 
 SORTED_STREAM = Stream([[0]] * 9 + [[1]] * 9 + [[2]] * 4 + [[3]] * 2)
@@ -227,3 +228,57 @@ def test_16_bit_checkpoint_may_round_a_parameter_to_its_starting_value(create_fe
     model_state, optimizer_state = process.save_checkpoint()
     checkpoint = {name: tensor.to(dtype) for name, tensor in model_state.items()}, optimizer_state
     TrainingProcess(path, BATCHES).load_checkpoint(checkpoint).train_batches(BATCHES[:1]).finish_round()
+
+
+def create_loaded_member(path, weights):
+    member = fedmerge.torch.Member(path, create_model(), BATCHES, class_names=CLASS_NAMES)
+    member.model.load_state_dict(weights, strict=False)
+    return member
+
+
+def train_started_member(member):
+    member.attach_optimizer(optimizer := torch.optim.AdamW(member.model.parameters()))
+    train_batches(member, member.model, optimizer, BATCHES[:1])
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("batch_count", [5, 43])
+def test_model_checkpoint_that_start_round_overwrites_must_be_loaded_again(federation, dtype, batch_count):
+    process = TrainingProcess(federation.paths[0], BATCHES).train_batches((BATCHES * 11)[:batch_count])
+    weights = {name: tensor.to(dtype, copy=True) for name, tensor in process.model.state_dict().items()}
+    (member := create_loaded_member(federation.paths[0], weights)).start_round()
+    assert_checkpoint_is_refused("before start_round", train_started_member, member)
+    assert_checkpoint_is_refused("before start_round", member.finish_round)
+    member.model.load_state_dict(weights)
+    train_started_member(member)
+    assert member.finish_round().round == 1
+
+
+def test_restart_that_discards_a_loaded_checkpoint_warns(federation, caplog):
+    weights, _ = TrainingProcess(federation.paths[0], BATCHES).train_batches(BATCHES).save_checkpoint()
+    (member := create_loaded_member(federation.paths[0], weights)).start_round(restart=True)
+    train_started_member(member)
+    assert "which start_round overwrites. A new round starts" in caplog.text
+
+
+def test_other_weights_are_not_taken_for_a_checkpoint_of_the_round(federation, caplog):
+    federation.run_round()
+    process = TrainingProcess(federation.paths[0], BATCHES)
+    candidates = [process.save_checkpoint()[0], *([{}] * 10)]
+    process.train_batches(BATCHES * 10)
+    for number in (0, 1):
+        fedmerge.torch.load_model(model := create_model(), process.member.client.download_model(number))
+        candidates.append(model.state_dict())
+    for weights in candidates:
+        (member := create_loaded_member(federation.paths[0], weights)).start_round()
+        train_started_member(member)
+    assert "overwrites" not in caplog.text
+
+
+def test_second_member_of_a_trained_model_repeats_the_unfinished_round(federation):
+    model = TrainingProcess(federation.paths[0], BATCHES).train_batches(BATCHES).model
+    (
+        member := fedmerge.torch.Member(federation.paths[0], model, BATCHES, class_names=CLASS_NAMES)
+    ).start_round()
+    train_started_member(member)
+    assert member.finish_round().round == 1

@@ -5,7 +5,12 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from fedmerge.client.files import get_partial_path, lock_partial_file, translate_state_errors
+from fedmerge.client.files import (
+    delete_change_files,
+    get_partial_path,
+    lock_partial_file,
+    translate_state_errors,
+)
 
 # A member may train for days while it holds the paths of a version and of its base, so the most recently
 # used models stay for any time. The minimum age protects a script that collects many versions' paths.
@@ -53,6 +58,7 @@ def evict_unused_models(directory: Path) -> None:
                 if _get_use_time(path) < expiry_time:  # Another process may have used it meanwhile.
                     path.unlink(missing_ok=True)
                     _get_use_marker_path(path).unlink(missing_ok=True)
+                delete_change_files(path)
                 get_partial_path(path).unlink()
 
 

@@ -13,7 +13,7 @@ from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
-from fedmerge.client.files import get_partial_path, lock_partial_file
+from fedmerge.client.files import delete_change_files, get_change_path, get_partial_path, lock_partial_file
 from fedmerge.client.packet_loss import LossLimitedError
 from fedmerge.client.partial_files import FileFinisher, hash_range, write_bytes
 from fedmerge.client.transfer import (
@@ -178,17 +178,21 @@ def download_file(
     prepare_output_path(path)
     partial_path = get_partial_path(path)
     with lock_partial_file(path) as descriptor:
+        if source_path and os.fstat(descriptor).st_size:  # A killed download can have left them.
+            delete_change_files(path)
         if path.exists() and path.stat().st_size == file.size and compute_file_digest(path) == file.digest:
             partial_path.unlink()
             return
         if source_path and os.fstat(descriptor).st_size == 0:
             change_path = _download_change(transport, info, on_progress, path) if is_base else None
-            header = _download_header(transport, file, descriptor)
-            from fedmerge.client.reuse import list_known_tensors  # It imports NumPy.
+            try:
+                header = _download_header(transport, file, descriptor)
+                from fedmerge.client.reuse import list_known_tensors  # It imports NumPy.
 
-            tensors = list_known_tensors(source_path, partial_path, header, info.unchanged_mask, change_path)
-            if change_path:
-                change_path.unlink()  # Its memory map stays valid.
+                mask = info.unchanged_mask
+                tensors = list_known_tensors(source_path, partial_path, header, mask, change_path)
+            finally:
+                delete_change_files(path)  # A memory map stays valid.
             if _complete_file(transport, file, descriptor, len(header), tensors, on_progress) == file.digest:
                 commit_file(descriptor, partial_path, path)
                 return
@@ -213,13 +217,13 @@ def _download_change(
     transport: Transport, info: VersionInfo, on_progress: ProgressCallback | None, model_path: Path
 ) -> Path | None:
     """Return None if no node can serve the model change. The caller holds the lock of ``model_path``."""
-    path = get_partial_path(model_path).with_suffix(".change")
+    path = get_change_path(model_path)
     try:
         with treat_downloads_as_optional():
             download_file(transport, info, "model_change", on_progress, path, is_temporary=True)
     except (IntegrityError, NotFoundError, UnavailableError) as error:
         logger.warning("Downloading all of version %d, without its model change: %s", info.number, error)
-        get_partial_path(path).unlink(missing_ok=True)
+        delete_change_files(model_path)
         return None
     return path
 

@@ -40,6 +40,17 @@ def get_partial_path(path: Path) -> Path:
     return path.with_name(f"{path.name}.partial")
 
 
+def get_change_path(model_path: Path) -> Path:
+    return model_path.with_name(f"{model_path.name}.change")
+
+
+def delete_change_files(model_path: Path) -> None:
+    """Delete the model change of a download. The caller holds ``lock_partial_file(model_path)``."""
+    change_path = get_change_path(model_path)
+    for path in (change_path, get_partial_path(change_path)):
+        path.unlink(missing_ok=True)
+
+
 def lock_partial_file(path: Path) -> AbstractContextManager[int]:
     """Open and exclusively lock ``<path>.partial``, keeping its content. Yield the file descriptor.
 

@@ -2,13 +2,13 @@
 
 import os
 import shutil
-import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from fedmerge.client.evidence import read_signed_manifests
+from fedmerge.client.file_switch import create_staging_directory, switch_files
 from fedmerge.client.versions import Version
 from fedmerge.errors import ConflictError, IntegrityError, InvalidInputError
 from fedmerge.formats.digest import compute_file_digest
@@ -28,8 +28,6 @@ from fedmerge.formats.model_file import ModelArrays
 if TYPE_CHECKING:
     from fedmerge.client.base import BaseClient
 
-_STAGING_PREFIX = ".fedmerge-staging-"
-
 
 @contextmanager
 def stage_export(directory: Path) -> Iterator[Path]:
@@ -40,10 +38,7 @@ def stage_export(directory: Path) -> Iterator[Path]:
     with ExitStack() as stack:
         stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
         lock_descriptor(descriptor, directory)
-        for path in directory.glob(f"{_STAGING_PREFIX}*"):
-            shutil.rmtree(path)
-        with tempfile.TemporaryDirectory(prefix=_STAGING_PREFIX, dir=directory) as staging_directory:
-            yield Path(staging_directory)
+        yield stack.enter_context(create_staging_directory(directory))
 
 
 def read_earlier_threshold(directory: Path, model_path: Path) -> UnknownThreshold | None:
@@ -58,8 +53,9 @@ def read_earlier_threshold(directory: Path, model_path: Path) -> UnknownThreshol
 def commit_export(staging_directory: Path, directory: Path, export: ModelExport) -> ModelExport:
     """Replace an earlier export by the staged files, and no other file.
 
-    The weights are deleted first and added last, so they never lie beside another export's class names or
-    preprocessing. The description moves before the other files, so an interrupted export can be repeated.
+    That is atomic if the file system has links. Otherwise the weights are deleted first and added last, so
+    they never lie beside another export's class names or preprocessing, and the description moves before the
+    other files, so an interrupted export can be repeated.
     """
     files = {path.name: compute_file_digest(path) for path in sorted(staging_directory.iterdir())}
     earlier_files = ModelExport.load(directory).files if (directory / DESCRIPTION_NAME).exists() else {}
@@ -77,14 +73,16 @@ def commit_export(staging_directory: Path, directory: Path, export: ModelExport)
         with (staging_directory / name).open("rb") as file:
             os.fsync(file.fileno())
     weight_names = [name for name in (UNMERGED_MODEL_NAME, MODEL_NAME) if name in files]
-    if files != earlier_files:
-        for name in (*weight_names, *earlier_files.keys() - files.keys()):
-            (directory / name).unlink(missing_ok=True)
-    for names in ([DESCRIPTION_NAME], files.keys() - weight_names, weight_names):
-        sync_directory(directory)
+    names = [DESCRIPTION_NAME, *(files.keys() - weight_names), *weight_names]
+    obsolete_names = earlier_files.keys() - files.keys()
+    if not switch_files(staging_directory, directory, names, obsolete_names):
+        if files != earlier_files:
+            for name in (*weight_names, *obsolete_names):
+                (directory / name).unlink(missing_ok=True)
         for name in names:
+            sync_directory(directory)
             (staging_directory / name).replace(directory / name)
-    sync_directory(directory)
+        sync_directory(directory)
     return export
 
 

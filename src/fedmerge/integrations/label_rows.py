@@ -6,7 +6,6 @@ journal/design/callback-class-order.md has the alternatives.
 """
 
 import hashlib
-import re
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, NamedTuple, Self
@@ -17,7 +16,7 @@ from torch import Tensor, nn
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.member.label_logits import LoadingHook, find_label_rows
 from fedmerge.torch.member.ranks import RankGroup
-from fedmerge.torch.model.classifier_rows import get_recorded_classes
+from fedmerge.torch.model.classifier_rows import get_original_name, get_recorded_classes
 from fedmerge.torch.model.state import unwrap_model
 
 
@@ -25,7 +24,7 @@ def list_class_axes(model: nn.Module) -> dict[str, int]:
     """Return the axis of the classes in each tensor that has one, including peft's unused original."""
     with unwrap_model(model) as root:
         names = get_recorded_classes(root)[1]
-    originals = {re.sub(r"modules_to_save\.\w+", "original_module", name): name for name in names}
+    originals = {get_original_name(name): name for name in names}
     return {key: names.get_axis(name) for key, name in (*originals.items(), *zip(names, names, strict=True))}
 
 
@@ -43,14 +42,16 @@ def _compute_digest(tensor: Tensor) -> str:
 
 
 class LabelOrder:
-    """Tells the two orders apart. If they have the same row count, only a tensor's digest does.
+    """Tells the two orders apart by their row counts.
 
-    The file ``path`` keeps the digests of the converted tensors for the next process of the round.
+    With equal counts, the model has the labels' order, unless the training began without a callback or in an
+    earlier release. Then only a tensor's digest tells, and the file ``path`` keeps those for a restart.
     """
 
     def __init__(self, mapping: ClassMapping, path: Path, is_continued: bool) -> None:
         self.mapping, self._path, ranks = mapping, path, RankGroup()
         self._is_writer = ranks.rank == 0
+        self._is_model_order = mapping.label_names == mapping.row_names
 
         def read_digests() -> set[str]:
             if not is_continued:
@@ -75,7 +76,7 @@ class LabelOrder:
         """Return the labels' rows of a tensor with the catalog's, and any other tensor itself."""
         if tensor.shape[axis : axis + 1] != (len(self.mapping.row_names),):
             return tensor
-        if self.has_label_rows(tensor, axis):
+        if self._is_model_order or self.has_label_rows(tensor, axis):
             return tensor
         selected = select_label_rows(tensor, axis, self.mapping)
         if self._has_equal_counts and (digest := _compute_digest(selected)) not in self._digests:

@@ -8,6 +8,7 @@ from torch import Tensor, nn
 from torch.utils.data import DataLoader, Dataset
 
 from fedmerge.integrations.label_rows import LabelOrder, add_loading_hooks, list_class_axes, select_label_rows
+from fedmerge.integrations.pretrained_files import convert_pretrained_files, stop_pretrained_conversion
 from fedmerge.torch import Member
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.member.label_hook import add_label_hook, remove_label_hook
@@ -28,6 +29,7 @@ def restore_label_order(model: nn.Module, mapping: ClassMapping | None) -> None:
     """Remove the round's hooks, and leave the classifier with one row for each of the member's labels."""
     remove_logit_hooks(model)
     remove_label_hook(model)
+    stop_pretrained_conversion(model)
     if mapping is not None:
         arrays = copy_model_arrays(model).select_classes(mapping.label_names)
         load_model(model, arrays, class_names=mapping.label_names)
@@ -106,16 +108,19 @@ class ModelCopies:
 
     def load_starting_point(self, current: CurrentRound, order: LabelOrder | None) -> None:
         """Give each copy the model's weights, and the logits of the member's labels."""
-        tensors = self._model.state_dict()
+        tensors, row_names = self._model.state_dict(), None
+        if current.mapping is not None and current.mapping.row_names != current.spec.class_names:
+            row_names = [*filter(None, current.mapping.row_names)]
         for item, named in self._copies:
             _mark_copy(item, named)
             if isinstance(item, nn.Module):
                 remove_logit_hooks(item)
                 remove_label_hook(item)
-                load_model(item, copy_model_arrays(self._model), spec=current.spec)
+                load_model(item, copy_model_arrays(self._model), class_names=row_names, spec=current.spec)
                 add_logit_hook(item, current.spec, current.mapping)
                 if order is not None:
                     add_loading_hooks(item, order)
+                    convert_pretrained_files(item)
                 if current.mapping is not None and current.spec.head is not None:
                     add_label_hook(item, current.mapping)
             else:

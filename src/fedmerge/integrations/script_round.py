@@ -11,6 +11,7 @@ from fedmerge.client import Client
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.integrations.label_rows import LabelOrder, add_loading_hooks, find_label_order
 from fedmerge.integrations.model_copies import ModelCopies, restore_label_order
+from fedmerge.integrations.pretrained_files import convert_pretrained_files
 from fedmerge.protocol.messages import Receipt
 from fedmerge.torch import Member
 from fedmerge.torch.member.label_logits import LogitHook
@@ -84,13 +85,15 @@ class ScriptRound:
         if self.current is None or (self._owns_round and not is_repeated):
             member.start_round(restart=not has_checkpoint)
             self._owns_round, self.receipt = True, None
-        current = self.current
-        assert current is not None
+        assert member.current_round is not None
+        member.current_round.use_label_order()
+        current = member.current_round
         self._may_have_checkpoint, self._is_checked = is_repeated or current.is_continued, False
         self._hook, order = member.adapt_logits(), find_label_order(member.model)
         if current.mapping is not None and order is None:
             path = member.client.get_state_path("label-rows.txt")
             add_loading_hooks(member.model, order := LabelOrder(current.mapping, path, current.is_continued))
+            convert_pretrained_files(member.model)
         self._copies.load_starting_point(current, order)
 
     def accepts_checkpoint(self, training_name: str | None) -> bool:

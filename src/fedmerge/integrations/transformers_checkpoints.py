@@ -4,86 +4,34 @@ A checkpoint has the catalog's rows and names, so that the round can resume. A m
 the rows and names of its labels, as after the round.
 """
 
-import copy
 import json
 import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from contextvars import ContextVar
 from functools import partial
 from pathlib import Path
 from typing import Any
 
-from torch import nn
-from transformers import PreTrainedModel
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
-from fedmerge.formats.catalog import RowNames
-from fedmerge.integrations.label_rows import convert_to_label_rows, find_class_tensors, find_label_order
+from fedmerge.integrations.label_rows import find_label_order
+from fedmerge.integrations.pretrained_files import (
+    convert_pretrained_files,
+    is_saving_checkpoint,
+    replace_attribute,
+    select_label_state,
+)
 from fedmerge.integrations.script_round import ScriptRound
 
 _ROUND_FILE_NAME = "fedmerge-round.txt"
-_is_saving_checkpoint = ContextVar("is_saving_checkpoint", default=False)
-
-
-@contextmanager
-def _replace_attribute(instance: Any, name: str, value: Any) -> Iterator[None]:
-    attributes = vars(instance)
-    previous = {name: attributes[name]} if name in attributes else {}
-    attributes[name] = value
-    try:
-        yield
-    finally:
-        del attributes[name]
-        attributes.update(previous)
-
-
-@contextmanager
-def _name_classes(model: nn.Module, names: RowNames) -> Iterator[None]:
-    """Make the configurations around the classifier name these rows."""
-    id2label = {row: name or f"LABEL_{row}" for row, name in enumerate(names)}
-    with ExitStack() as stack:
-        for module in model.modules():
-            if isinstance(module, PreTrainedModel) and find_class_tensors(module):
-                stack.enter_context(_replace_attribute(module.config, "id2label", id2label))
-                label2id = {name: row for row, name in id2label.items()}
-                stack.enter_context(_replace_attribute(module.config, "label2id", label2id))
-        yield
-
-
-def _select_label_state(model: nn.Module, state: dict[str, Any] | None) -> dict[str, Any]:
-    state = model.state_dict() if state is None else copy.copy(state)
-    state.update(convert_to_label_rows(state, find_class_tensors(model)))
-    return state
-
-
-def _save_pretrained(model: Any, *args: Any, **options: Any) -> Any:
-    with ExitStack() as stack:
-        order = find_label_order(model)
-        if _is_saving_checkpoint.get():
-            if isinstance(model, PreTrainedModel):
-                # Trainer loads its checkpoints without converting the tensor names of transformers 4 back.
-                options["save_original_format"] = False
-            if order is not None:
-                stack.enter_context(_name_classes(model, order.mapping.row_names))
-        elif order is not None:
-            state = _select_label_state(model, options.get("state_dict"))
-            if "state_dict" in options:
-                options["state_dict"] = state
-            else:  # Not every save_pretrained has that argument.
-                stack.enter_context(
-                    _replace_attribute(model, "state_dict", lambda *_, **__: copy.copy(state))
-                )
-            stack.enter_context(_name_classes(model, order.mapping.label_names))
-        return type(model).save_pretrained(model, *args, **options)
 
 
 def _save_model_files(trainer: Any, output_dir: Any = None, state_dict: dict[str, Any] | None = None) -> None:
     """``Trainer`` itself writes a model that is neither from transformers nor from peft."""
     model = trainer.model
-    if not _is_saving_checkpoint.get() and find_label_order(model):
-        state_dict = _select_label_state(model, state_dict)
+    if not is_saving_checkpoint.get() and find_label_order(model):
+        state_dict = select_label_state(model, state_dict)
     type(trainer)._save(trainer, output_dir, state_dict)
 
 
@@ -116,24 +64,16 @@ class TrainerFiles:
     def convert_saved_models(self) -> None:
         """The conversion outlasts ``train``, because a round that the script has started does."""
         vars(self._trainer)["_save"] = partial(_save_model_files, self._trainer)
-        for module in self._list_pretrained_modules():
-            vars(module)["save_pretrained"] = partial(_save_pretrained, module)
+        convert_pretrained_files(self._trainer.model)
 
     def stop_conversion(self) -> None:
         vars(self._trainer).pop("_save", None)
-        for module in self._list_pretrained_modules():
-            vars(module).pop("save_pretrained", None)
-
-    def _list_pretrained_modules(self) -> list[nn.Module]:
-        return [
-            module for module in self._trainer.model.modules() if hasattr(type(module), "save_pretrained")
-        ]
 
     @contextmanager
     def mark_checkpoints(self) -> Iterator[None]:
         """``on_save`` follows the deletion of older checkpoints, and misses those of a SIGTERM."""
         save_checkpoint = partial(self._save_checkpoint, self._trainer._save_checkpoint)
-        with _replace_attribute(self._trainer, "_save_checkpoint", save_checkpoint):
+        with replace_attribute(self._trainer, "_save_checkpoint", save_checkpoint):
             yield
 
     def _get_directory(self, step: int | None) -> Path:
@@ -149,11 +89,11 @@ class TrainerFiles:
             (directory / _ROUND_FILE_NAME).write_text(current.training_name)
             self._rotate_earlier_checkpoints(current.training_name)
         with ExitStack() as stack:
-            stack.callback(_is_saving_checkpoint.reset, _is_saving_checkpoint.set(True))
+            stack.callback(is_saving_checkpoint.reset, is_saving_checkpoint.set(True))
             best_directory = self._get_directory(state.best_global_step)
             if best_directory != directory and _read_round_name(best_directory) != current.training_name:
                 # Trainer would take any directory of that step for the best checkpoint.
-                stack.enter_context(_replace_attribute(state, "best_global_step", None))
+                stack.enter_context(replace_attribute(state, "best_global_step", None))
             save_checkpoint(*args, **options)
 
     def _rotate_earlier_checkpoints(self, round_name: str) -> None:

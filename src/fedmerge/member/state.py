@@ -33,13 +33,17 @@ class StoredReceipt(StoredRecord):
 
 
 class UnfinishedRound(StoredRecord):
-    """A round that has started and has no update yet. Without a base, it trains the member's own weights."""
+    """A round that has started and has no update yet. Without a base, it trains the member's own weights.
+
+    ``row_order`` has the catalog's row for each row of the model, if their orders differ.
+    """
 
     spec_digest: Digest
     base_version: int | None
     base_digest: Digest | None
     training_config_revision: int = 0
     training_id: Digest | None = None
+    row_order: tuple[int, ...] | None = None
 
 
 class TrainedCounts(StoredRecord):
@@ -148,6 +152,10 @@ class MemberState:
 
     def record_round_start(self, started: UnfinishedRound) -> None:
         self._write_record(self.read_record(), unfinished_round=started)
+
+    def record_row_order(self, row_order: tuple[int, ...]) -> None:
+        if (started := self.read_record().unfinished_round) is not None:
+            self.record_round_start(started.model_copy(update={"row_order": row_order}))
 
     def discard_unfinished_round(self) -> None:
         self._write_record(self.read_record(), unfinished_round=None)

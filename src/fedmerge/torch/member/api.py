@@ -275,6 +275,8 @@ class Member:
                 plan.training_id,
                 prepared.rejected_training_ids,
                 plan.has_base_preprocessing,
+                plan.row_order,
+                self._state.record_row_order,
             )
             self._training.start_round(prepared.start, settings)
         self._has_unfinished_round = True

@@ -62,6 +62,11 @@ class CorrectionSchedule:
         """The steps of the round. Optimizers of different parameters count once."""
         return max(self.step_counts.values(), default=0)
 
+    def permute_rows(self, names: Iterable[str], rows: Tensor) -> None:
+        """Give row i of each correction in ``names`` the values of its row ``rows[i]``."""
+        for name in self._corrections.keys() & names:
+            self._corrections[name] = self._corrections[name][rows]
+
     def get_applied_fraction(self, name: str) -> float:
         if name not in self._corrections:
             return 0.0

@@ -28,7 +28,10 @@ def _name_base(start: StartingPoint) -> str:
 
 
 class ProgressTracker:
-    """The progress of one round. At construction, the model must have the round's starting weights."""
+    """The progress of one round. At construction, the model must have the round's starting weights.
+
+    ``requires_checkpoint`` tells that those have overwritten a checkpoint, which the script must load again.
+    """
 
     def __init__(
         self,
@@ -37,12 +40,17 @@ class ProgressTracker:
         ranks: RankGroup,
         start: StartingPoint,
         settings: "RoundSettings",
+        requires_checkpoint: bool,
     ) -> None:
+        self._requires_checkpoint = requires_checkpoint
         self._trainer, self._data, self._ranks, self._settings = trainer, data, ranks, settings
         self._starting_weights = WeightExcerpt(trainer.model)
         self.base_name = _name_base(start)
         self.training_id = settings.training_id
         self.is_lost = False
+
+    def reset_starting_weights(self) -> None:
+        self._starting_weights = WeightExcerpt(self._trainer.model)
 
     def get_empty_progress(self) -> RoundProgress:
         return RoundProgress(base=self.base_name, training_id=self.training_id)
@@ -88,6 +96,12 @@ class ProgressTracker:
         lost_names = self._ranks.run_on_first_rank(
             partial(weights.select_identical_names, progress.changed_names)
         )
+        if self._requires_checkpoint and is_identical and not progress.has_steps:
+            raise InvalidInputError(
+                "invalid_checkpoint",
+                "The model had a checkpoint of this round before start_round, which has overwritten it. Load "
+                "the checkpoint after start_round, or call start_round(restart=True) to repeat the training.",
+            )
         if progress.base != self.base_name:
             if is_trained:
                 raise InvalidInputError(
@@ -122,5 +136,6 @@ class ProgressTracker:
                 "the round's progress. This round and the next get no drift correction."
             )
             self.is_lost, self._trainer.hooks.schedule = True, None
+        self._requires_checkpoint = False
         if is_trained and progress.training_id:  # The checkpoint can come from another state directory.
             self.training_id = progress.training_id

@@ -13,6 +13,7 @@ from fedmerge.torch.member.dry_run import DryRun
 from fedmerge.torch.member.label_logits import LogitHook
 from fedmerge.torch.member.progress import ProgressTracker
 from fedmerge.torch.member.trainer import StartingPoint
+from fedmerge.torch.member.trajectory import Trajectory
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,7 @@ class RoundSettings:
 
     Rank 0 consults ``base_monitor`` after each step, and every rank raises its error. ``on_input_mismatch``
     is called before the loop's inputs are refused. A checkpoint of one of ``rejected_training_ids`` is too.
+    ``row_order`` is what an earlier process of the round has passed to ``record_row_order``.
     """
 
     importance: ImportanceKind
@@ -31,6 +33,8 @@ class RoundSettings:
     training_id: str | None = None
     rejected_training_ids: tuple[str, ...] = ()
     checks_input_scale: bool = True
+    row_order: tuple[int, ...] | None = None
+    record_row_order: Callable[[tuple[int, ...]], None] | None = None
 
 
 @dataclass(frozen=True)
@@ -38,7 +42,8 @@ class CurrentRound:
     """What a library around ``Member`` needs to know about the round in progress.
 
     ``base_name`` identifies the starting point. Only a round that ``is_continued`` from an earlier process
-    can have a checkpoint at its start. ``mapping`` is None without a catalog.
+    can have a checkpoint at its start. ``mapping`` is None without a catalog. ``use_label_order`` is
+    ``LocalTraining.use_label_order``.
     """
 
     spec: ModelSpec
@@ -47,6 +52,7 @@ class CurrentRound:
     training_id: str | None
     is_continued: bool
     count_labels: Callable[[], Array]
+    use_label_order: Callable[[], None]
 
     @property
     def training_name(self) -> str:
@@ -61,6 +67,7 @@ class ActiveRound:
     start: StartingPoint
     settings: RoundSettings
     progress: ProgressTracker
+    trajectory: Trajectory
     dry_run: DryRun
     check_first_step: Callable[[], None]
     share_step: Callable[[], None]

@@ -1,8 +1,8 @@
 """One member's side of a round, without a cluster: starting point, optimizer hooks, loss and update."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
@@ -32,17 +32,18 @@ from fedmerge.torch.member.label_hook import LabelHook, add_label_hook, remove_l
 from fedmerge.torch.member.label_logits import remove_logit_hooks
 from fedmerge.torch.member.margin_warmup import measure_untrained_margin
 from fedmerge.torch.member.optimizer_hooks import CorrectionSchedule, StepHooks
+from fedmerge.torch.member.own_weights import read_own_weights
 from fedmerge.torch.member.rebasing import rebase_model
 from fedmerge.torch.member.running_statistics import recompute_statistics, repair_statistics
 from fedmerge.torch.member.spec_dtypes import use_spec_dtypes
 from fedmerge.torch.member.untrained_parameters import compute_checksums, reset_untrained_parameters
+from fedmerge.torch.model.classifier_rows import arrange_classifier_rows
 from fedmerge.torch.model.inference import expand_logits, extract_logits
 from fedmerge.torch.model.losses import LossFunction
 from fedmerge.torch.model.modes import use_training_mode
 from fedmerge.torch.model.state import (
     ModelSource,
     convert_to_tensor,
-    copy_model_arrays,
     get_state_tensors,
     load_model,
     read_model_arrays,
@@ -83,6 +84,8 @@ class NewerVersion:
 
 @dataclass
 class _Round:
+    """``mapping`` has the model's row order. ``corrections`` and the update always have the catalog's."""
+
     start: StartingPoint
     mapping: ClassMapping | None
     corrections: dict[str, Array]
@@ -163,22 +166,31 @@ class RoundTrainer:
         label_names = match_class_names(self.class_names, spec.class_names)
         return ClassMapping(label_names, spec.class_names, frozenset(spec.retired_class_names))
 
-    def _load_rows(self, spec: ModelSpec, source: ModelSource | None) -> ClassMapping | None:
+    def _load_rows(
+        self, spec: ModelSpec, source: ModelSource | None, may_have_label_rows: bool = True
+    ) -> ClassMapping | None:
         self._round = self.hooks.schedule = None
         remove_label_hook(self.model)
         remove_logit_hooks(self.model)
-        if source is None and spec.class_names is not None:  # The member's own initial rows have no class.
-            source = arrays = dict(copy_model_arrays(self.model))
-            for name in spec.class_tensor_names:
-                leading_axes = (slice(None),) * spec.class_tensor_names.get_axis(name)
-                arrays[name] = arrays[name][(*leading_axes, slice(spec.class_count))]
+        mapping = self.map_classes(spec)
+        if source is None and spec.class_names is not None:
+            label_names = mapping.label_names if mapping and may_have_label_rows else ()
+            source = read_own_weights(self.model, spec, label_names)
         if source is not None:
             load_model(self.model, source, spec=spec)
-        return self.map_classes(spec)
+        return mapping
 
-    def start_round(self, start: StartingPoint, importance: ImportanceKind = DEFAULT_IMPORTANCE) -> None:
-        """Load the version, add the round momentum, and schedule the corrections of ``state``."""
-        mapping = self._load_rows(start.spec, start.model)
+    def start_round(
+        self,
+        start: StartingPoint,
+        importance: ImportanceKind = DEFAULT_IMPORTANCE,
+        may_have_label_rows: bool = True,
+    ) -> None:
+        """Load the version, add the round momentum, and schedule the corrections of ``state``.
+
+        Without a version, ``may_have_label_rows`` names a classifier with one row per label by the labels.
+        """
+        mapping = self._load_rows(start.spec, start.model, may_have_label_rows)
         with unwrap_model(self.model) as root:
             head_names = start.spec.head.tensor_names if start.spec.head else ()  # They never have a step.
             parameters = {name: item for name, item in root.named_parameters() if name not in head_names}
@@ -222,6 +234,23 @@ class RoundTrainer:
             self._round.cancelled_margin = None
         if mapping is not None and start.spec.head is not None:
             self._round.label_hook = add_label_hook(self.model, mapping)
+
+    def get_round_mapping(self) -> ClassMapping | None:
+        return self._get_round("get_round_mapping").mapping
+
+    def arrange_rows(self, row_order: Sequence[int]) -> None:
+        """Before the round's first step, move the catalog's row ``row_order[i]`` to row i of the model."""
+        current = self._get_round("arrange_rows")
+        spec, mapping = current.start.spec, current.mapping
+        assert mapping is not None and mapping.row_names == spec.class_names
+        row_names = tuple(mapping.row_names[row] for row in row_order)
+        with unwrap_model(self.model) as root:
+            arrange_classifier_rows(root, spec.class_tensor_names, mapping.row_names, row_names)
+        current.schedule.permute_rows(spec.class_tensor_names, torch.tensor(row_order, device="cpu"))
+        current.mapping, current.log_prior = replace(mapping, row_names=row_names), None
+        if spec.head is not None:
+            remove_label_hook(self.model)
+            current.label_hook = add_label_hook(self.model, current.mapping)
 
     def attach_optimizer(self, optimizer: Optimizer) -> None:
         """Install the step hooks, once for each optimizer. They serve every later round."""
@@ -334,15 +363,20 @@ class RoundTrainer:
         start, schedule = current.start, current.schedule
         schedule.discard_undone_steps()
         loader = self.loader if loader is None else loader
+        mapping = self.map_classes(start.spec)
         options = {
             "class_counts": current.class_counts,
-            "class_names": current.mapping,
+            "class_names": mapping,
             "loss_function": self.loss_function,
             **update_options,
         }
         with use_spec_dtypes(self.model, start.spec), unwrap_model(self.model) as root, ExitStack() as stack:
+            if mapping and current.mapping and current.mapping.row_names != mapping.row_names:
+                arrange = partial(arrange_classifier_rows, root, start.spec.class_tensor_names)
+                arrange(current.mapping.row_names, mapping.row_names)
+                stack.callback(arrange, mapping.row_names, current.mapping.row_names)
             repair_statistics(root, loader, options.get("unpack_batch"), options["loss_function"])
-            row_names = current.mapping.row_names if current.mapping else None
+            row_names = mapping.row_names if mapping else None
             read_arrays = partial(read_model_arrays, tensors=get_state_tensors(root), row_names=row_names)
             base = {} if start.model is None else read_arrays(start.model, spec=start.spec)
             stack.enter_context(reset_untrained_parameters(root, current.start_checksums, base))

@@ -10,6 +10,7 @@ import torch
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.utils.weak import WeakIdKeyDictionary
 
 from fedmerge.client.versions import Version
 from fedmerge.errors import FedmergeError, InvalidInputError
@@ -25,7 +26,7 @@ from fedmerge.torch.data.samplers import unwrap_loader
 from fedmerge.torch.data.sharding import Sharding, validate_sharding
 from fedmerge.torch.member.checkpoints import RoundProgress, attach_progress
 from fedmerge.torch.member.dry_run import DryRun
-from fedmerge.torch.member.label_logits import LogitHook, RecipeLoss, add_logit_hook
+from fedmerge.torch.member.label_logits import LogitHook, RecipeLoss, add_logit_hook, find_label_rows
 from fedmerge.torch.member.loop_checks import LoopInputCheck, LoopLossCheck
 from fedmerge.torch.member.optimizers import has_zero_rates, replace_hooks, unwrap_optimizer
 from fedmerge.torch.member.progress import ProgressTracker
@@ -34,6 +35,7 @@ from fedmerge.torch.member.round_state import ActiveRound, CurrentRound, RoundSe
 from fedmerge.torch.member.step_calls import StepRanks, answer_step_calls, register_step_call
 from fedmerge.torch.member.trainer import NewerVersion, RoundTrainer, StartingPoint
 from fedmerge.torch.member.training_data import DataSource, NamedCounts, TrainingData
+from fedmerge.torch.member.trajectory import Trajectory
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import convert_class_counts, extract_logits
 from fedmerge.torch.model.losses import LossFunction, refuse_classifier_options
@@ -42,6 +44,19 @@ from fedmerge.torch.model.state import adopt_loss_buffers, adopt_tensor_names, u
 logger = logging.getLogger("fedmerge")
 
 UpdateFactory = Callable[..., tuple[Update, DriftState]]
+
+_trained_models = WeakIdKeyDictionary()
+"""The models that have started a round in this process, and so hold its training without a checkpoint."""
+
+
+def _report_overwritten_training(is_continued: bool) -> None:
+    logger.warning(
+        "The model has the weights of an unfinished round's training, which start_round overwrites. %s",
+        "Load the checkpoint after start_round."
+        if is_continued
+        else "A new round starts. With a trainer's callback, resume with ckpt_path or "
+        "resume_from_checkpoint instead of loading the weights.",
+    )
 
 
 class LocalTraining:
@@ -102,12 +117,37 @@ class LocalTraining:
             return None
         return CurrentRound(
             current.start.spec,
-            self.trainer.map_classes(current.start.spec),
+            self.trainer.get_round_mapping(),
             current.progress.base_name,
             current.settings.training_id,
             current.settings.is_continued,
             self._count_labels,
+            self.use_label_order,
         )
+
+    def use_label_order(self) -> None:
+        """If the labels are the whole catalog in another order, make row i of the classifier label i.
+
+        No shape tells those two orders apart, so every tensor that the script saves or loads must have its
+        own. A training keeps the order of its first step, which its checkpoints have.
+        """
+        current, mapping = self._round, self.trainer.get_round_mapping()
+        if current is None or mapping is None or current.logit_hook is not None:
+            return
+        settings, row_order = current.settings, tuple(find_label_rows(mapping).tolist())
+        identity = tuple(range(len(mapping.row_names)))
+        if row_order == identity or tuple(sorted(row_order)) != identity or settings.row_order is not None:
+            return
+        has_steps = self._ranks.run_on_first_rank(lambda: current.trajectory.has_steps)
+        is_of_earlier_release = settings.is_continued and settings.training_id is None
+        if has_steps or is_of_earlier_release or current.progress.has_trained_weights():
+            return
+        if settings.record_row_order is not None:
+            self._ranks.run_on_first_rank(partial(settings.record_row_order, row_order))
+        self.trainer.arrange_rows(row_order)
+        current.progress.reset_starting_weights()
+        if self._ranks.rank == 0:
+            current.trajectory.start_recording()
 
     def get_row_names(self) -> RowNames | None:
         self.loss_check.has_read_rows = True
@@ -156,11 +196,22 @@ class LocalTraining:
         if isinstance(start.version, Version) and settings.checks_input_scale:
             expected_scale = start.version.manifest.input_scale
             self._ranks.run_on_first_rank(partial(self._data.input_scale.check_scale, expected_scale))
-        self.trainer.start_round(start, settings.importance)
+        trajectory = Trajectory(self._model, settings.sample_directory)
+        has_checkpoint = self._ranks.run_on_first_rank(trajectory.contains_weights)
+        is_overwritten = has_checkpoint and start.model is not None
+        if is_overwritten and self._ranks.rank == 0:
+            _report_overwritten_training(settings.is_continued)
+        requires_checkpoint = is_overwritten and settings.is_continued and self._model not in _trained_models
+        has_catalog_rows = has_checkpoint and settings.is_continued and settings.row_order is None
+        self.trainer.start_round(start, settings.importance, may_have_label_rows=not has_catalog_rows)
+        if settings.row_order is not None:
+            self.trainer.arrange_rows(settings.row_order)
+        _trained_models[self._model] = True
         current = ActiveRound(
             start,
             settings,
-            ProgressTracker(self.trainer, self._data, self._ranks, start, settings),
+            ProgressTracker(self.trainer, self._data, self._ranks, start, settings, requires_checkpoint),
+            trajectory,
             DryRun(self._model, self.source, self._ranks, start.spec, settings.importance),
             register_step_call(self._ranks, self._check_first_step),
             register_step_call(self._ranks, self._share_step),
@@ -180,6 +231,8 @@ class LocalTraining:
         )
         if (schedule := self.trainer.hooks.schedule) is not None:
             schedule.history.open_file(settings.sample_directory / "steps.jsonl")
+        if self._ranks.rank == 0:
+            trajectory.start_recording()
         self._round = current
         if self._checkpoint is not None:
             self._restore_progress(self._checkpoint)
@@ -218,7 +271,7 @@ class LocalTraining:
         if (current := self._round) is None:
             raise InvalidInputError("round_not_started", "Call start_round before adapt_logits.")
         if current.logit_hook is None and self.source.has_labels:
-            mapping = self.trainer.map_classes(current.start.spec)
+            mapping = self.trainer.get_round_mapping()
             loss = RecipeLoss(self._compute_row_loss, mapping)
             current.logit_hook = add_logit_hook(self._model, current.start.spec, mapping, loss)
         return current.logit_hook
@@ -259,6 +312,8 @@ class LocalTraining:
         self.check_rank_count()
         self._input_check.check_inputs(labels)
         self._data.add_labels(labels)
+        if self._round is not None:
+            self._round.trajectory.record_step()
 
     def _prepare_step(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         self.check_rank_count()
@@ -280,6 +335,8 @@ class LocalTraining:
     def _complete_step(self, *_: Any) -> None:
         if self._round is not None:
             self._data.complete_step()
+            if not self._round.has_computed_loss:  # Otherwise _add_batch has recorded the weights.
+                self._round.trajectory.record_step()
             self._round.share_step()
 
     def _share_step(self, step_ranks: StepRanks) -> None:

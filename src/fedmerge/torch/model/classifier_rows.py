@@ -8,7 +8,7 @@ import torch
 from torch import Tensor, nn
 
 from fedmerge.errors import InvalidInputError
-from fedmerge.formats.catalog import RowNames
+from fedmerge.formats.catalog import RowNames, find_rows
 from fedmerge.formats.head import ClassTensors, HeadSpec
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.torch.model.sharding import is_gathered_parameter
@@ -31,6 +31,18 @@ def record_classes(root: nn.Module, arrays: ModelArrays) -> None:
         update_label_attributes(root, arrays.class_names, arrays.class_tensor_names[0])
     elif hasattr(root, _ATTRIBUTE):
         delattr(root, _ATTRIBUTE)
+
+
+def arrange_classifier_rows(
+    root: nn.Module, tensor_names: ClassTensors, source_names: RowNames, target_names: RowNames
+) -> None:
+    """Permute the classifier's rows in place, from the order ``source_names`` to ``target_names``."""
+    rows = torch.tensor(find_rows(target_names, source_names), device="cpu")
+    axes = {root.get_parameter(name): tensor_names.get_axis(name) for name in tensor_names}
+    for parameter, axis in axes.items():
+        parameter.detach().copy_(parameter.detach().index_select(axis, rows.to(parameter.device)))
+    setattr(root, _ATTRIBUTE, (target_names, (*tensor_names,)))
+    update_label_attributes(root, target_names, tensor_names[0])
 
 
 def update_label_attributes(root: nn.Module, names: RowNames, weight_name: str) -> None:
@@ -68,6 +80,11 @@ def pad_row_names(names: RowNames, row_count: int) -> RowNames:
     return names + (None,) * (row_count - len(names))
 
 
+def get_original_name(name: str) -> str:
+    """Return the name of peft's unused original of a tensor in ``modules_to_save``, or else ``name``."""
+    return re.sub(r"modules_to_save\.\w+", "original_module", name)
+
+
 def list_resized_tensors(tensors: Mapping[str, Tensor], arrays: ModelArrays) -> dict[str, Tensor]:
     """Return a placeholder with the row count of ``arrays`` for each class tensor in ``tensors``.
 
@@ -76,7 +93,7 @@ def list_resized_tensors(tensors: Mapping[str, Tensor], arrays: ModelArrays) -> 
     """
     names, placeholders = arrays.class_tensor_names, {}
     for name in names:
-        for key in (name, re.sub(r"modules_to_save\.\w+", "original_module", name)):
+        for key in (name, get_original_name(name)):
             if key in tensors and key in arrays:
                 class_count = names.count_classes(name, arrays[key].shape)
                 shape = names.resize_shape(name, tensors[key].shape, class_count)

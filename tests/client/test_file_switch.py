@@ -1,0 +1,86 @@
+"""The files of an export change together, wherever its process is killed."""
+
+import errno
+import functools
+import os
+import shutil
+
+import pytest
+
+from fedmerge.client.model_export import commit_export, stage_export
+from fedmerge.formats.model_export import ModelExport
+
+FILE_NAMES = {
+    1: ["model.safetensors", "config.json", "old.txt"],
+    2: ["model.safetensors", "config.json", "new.txt"],
+}
+
+
+def write_export(directory, version):
+    export = ModelExport(
+        federation="alliance",
+        version=version,
+        refitted_by=None,
+        status="approved",
+        manifest_digest="0" * 64,
+        class_names=None,
+        retired_class_names=(),
+        training_config_revision=0,
+        training_config={},
+        unknown_threshold=None,
+    )
+    with stage_export(directory) as staging_directory:
+        for name in FILE_NAMES[version]:
+            (staging_directory / name).write_text(f"{name} of version {version}")
+        commit_export(staging_directory, directory, export)
+
+
+def read_complete_version(directory):
+    (export := ModelExport.load(directory)).check_files(directory)
+    readable_names = {path.name for path in directory.iterdir() if path.is_file()}
+    assert readable_names == {*FILE_NAMES[export.version], "fedmerge.json", "notes.txt"}
+    return export.version
+
+
+def assert_only_regular_files(directory):
+    assert all(path.is_file() and not path.is_symlink() for path in directory.iterdir())
+
+
+@pytest.fixture
+def directory(tmp_path):
+    write_export(tmp_path, 1)
+    (tmp_path / "notes.txt").write_text("The member's own file")
+    return tmp_path
+
+
+def test_kill_before_any_file_operation_leaves_a_complete_export(directory, tmp_path_factory, monkeypatch):
+    snapshots, versions = [], []
+
+    def copy_directory_and_call(function, *arguments, **options):
+        """The copy has what a kill at this point would leave."""
+        snapshots.append(tmp_path_factory.mktemp("snapshot"))
+        shutil.copytree(directory, snapshots[-1], symlinks=True, dirs_exist_ok=True)
+        return function(*arguments, **options)
+
+    with monkeypatch.context() as patch:
+        for name in ("replace", "rmdir"):
+            patch.setattr(os, name, functools.partial(copy_directory_and_call, getattr(os, name)))
+        write_export(directory, 2)
+    assert_only_regular_files(directory)
+    for snapshot in snapshots:
+        versions.append(read_complete_version(snapshot))
+        write_export(snapshot, 1)
+        assert read_complete_version(snapshot) == 1
+        assert_only_regular_files(snapshot)
+    assert (versions[0], versions[-1], sorted(versions)) == (1, 2, versions)
+
+
+@pytest.mark.parametrize("function_name", ["link", "symlink"])
+def test_file_system_without_links_gets_the_export(directory, monkeypatch, function_name):
+    def refuse_link(*_, **__):
+        raise OSError(errno.EPERM, "Operation not permitted")
+
+    monkeypatch.setattr(os, function_name, refuse_link)
+    write_export(directory, 2)
+    assert read_complete_version(directory) == 2
+    assert_only_regular_files(directory)
