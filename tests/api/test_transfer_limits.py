@@ -12,7 +12,7 @@ from fedmerge.formats.layout import plan_chunks
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS, list_class_statistics
 from fedmerge.protocol.routes import ROUTES
 from tests.api.federation import create_update, get_error
-from tests.api.test_connection_limits import open_tls
+from tests.api.test_connection_limits import open_tls, send_slowly
 from tests.support.federations import create_random_update
 
 STALL_TIMEOUT_SECONDS = 30
@@ -98,3 +98,22 @@ def test_chunk_with_repeated_indices_rejects_its_upload(create_federation, valid
     (payload,) = encode_chunks(spec, update)
     assert get_error(federation.send("put_chunk", "a", payload, upload_id=upload_id, index=0))[1] == code
     assert [item.code for item in federation.operator.get_status().rejected_uploads] == [code]
+
+
+def test_refusal_reaches_a_client_that_reads_only_after_its_slow_body(shared_cluster, create_federation):
+    """aiohttp itself discards an unread body for only 10 s."""
+    federation = create_federation()
+    path = ROUTES["put_chunk"].format_path(federation=federation.name, upload_id="0" * 32, index=0)
+    token, body = federation.members["a"].credentials.token, bytes(150)
+    with open_tls(shared_cluster.nodes["node-1"].config) as connection:
+        headers = f"Host: n\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
+        connection.sendall(f"PUT {path} HTTP/1.1\r\n{headers}".encode())
+        send_slowly(connection, body, 15)
+        statuses = []
+        for request in (b"", b"GET /v1/health HTTP/1.1\r\nHost: n\r\n\r\n"):
+            connection.sendall(request)
+            with http.client.HTTPResponse(connection) as response:
+                response.begin()
+                response.read()
+                statuses.append(response.status)
+    assert statuses == [404, 200]

@@ -16,6 +16,7 @@ from functools import partial
 from typing import NoReturn
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from fedmerge.concurrency import cancel_tasks
 from fedmerge.node.client_addresses import ClientAddresses
@@ -39,6 +40,8 @@ _SWEEP_INTERVAL_SECONDS = 0.5
 # A request buffers about twice this much until its handler reads. ``HttpBody`` avoids copying the rest.
 _READ_BUFFER_BYTES = 2**13
 _CLOSE_TIMEOUT_SECONDS = 0.25
+_MAX_DRAINED_BYTES = 64 * 2**20  # The largest JSON body, which exceeds a chunk.
+_DRAIN_STALL_TIMEOUT_SECONDS = 10.0
 
 
 @asynccontextmanager
@@ -51,6 +54,7 @@ async def serve_application(
     relays: RelayPool | None = None,
 ) -> AsyncIterator[None]:
     """With ``relays``, ``ssl_context`` must be one of their contexts."""
+    application.middlewares.insert(0, _drain_refused_body)
     if relays:
         application.on_response_prepare.append(partial(_move_bulk_connection, relays))
     runner = web.AppRunner(
@@ -92,6 +96,24 @@ def limit_send_stall(request: web.Request, timeout_seconds: float) -> Iterator[N
         yield
     finally:
         set_timeout(_SEND_TIMEOUT_MILLISECONDS)
+
+
+@web.middleware
+async def _drain_refused_body(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Discard the rest of a refused body while it arrives, because the SDK reads only after it has sent all.
+
+    aiohttp does that for 10 s in all. The connection's reset then hides the refusal from a slow client.
+    """
+    response = await handler(request)
+    is_unread = not request.content.is_eof()
+    if response.status >= 400 and is_unread and 0 < (request.content_length or 0) <= _MAX_DRAINED_BYTES:
+        with suppress(OSError, web.RequestPayloadError):
+            await response.prepare(request)
+            await response.write_eof()
+            while not request.content.is_eof():
+                async with asyncio.timeout(_DRAIN_STALL_TIMEOUT_SECONDS):
+                    await request.content.readany()
+    return response
 
 
 async def _move_bulk_connection(
