@@ -76,9 +76,6 @@
 
 | Bug | Test |
 | --- | --- |
-| Repeated columns are not blinded | `tests/known_issues/test_privacy.py::test_repeated_columns_do_not_reveal_those_of_an_absent_member` |
-| Buffers are not blinded | `tests/merge/test_rare_buffers.py::test_repeated_merge_does_not_reveal_the_buffer_of_an_absent_member` |
-| Only the first merge after a restore is blinded | `tests/known_issues/test_privacy.py::test_second_merge_after_a_restore_that_lost_two_hides_an_absent_member` |
 | Changes that recur without a rollback are not blinded | `tests/known_issues/test_privacy.py::test_changes_that_recur_in_the_next_round_do_not_reveal_an_absent_member` |
 | Blinded repetitions exceed the bound | `tests/known_issues/test_privacy.py::test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bound` |
 | Weight decay counts as a change | `tests/merge/test_rare_changes.py::test_weight_decay_of_the_others_does_not_reveal_the_only_change_of_a_row` |
@@ -109,7 +106,6 @@
 | Bug | Test |
 | --- | --- |
 | Records of offloaded files stay in etcd | `tests/known_issues/test_resources.py::test_metadata_has_no_record_for_each_offloaded_input` |
-| Blinded updates are not quantised | No test. Seen once, at full size. |
 
 ### Slow links and overloaded machines
 
@@ -162,6 +158,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [Ordinary faults of the archive's storage stopped it, or went unnoticed](archive-storage-faults.md)
 - [Files that only the archive has were misreported or unreadable](archived-files-misreported.md)
 - [Attachments could publish other systems' secrets](attachments-with-foreign-secrets.md)
+- [Blinding missed columns, buffers and later lost merges, and tripled the update](blinding-missed-repetitions.md)
 - [A blinded update was merged again without its noise](blinded-update-merged-twice.md)
 - [A repeated blinded upload needed a removed base](blinded-upload-needs-removed-base.md)
 - [An update could enter a repeated merge without the noise that it needed](blinding-skipped.md)

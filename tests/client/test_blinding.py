@@ -5,6 +5,7 @@ import pytest
 
 from fedmerge import merge_updates
 from fedmerge.client.blinding import (
+    COLUMNS_PREFIX,
     blind_update,
     choose_noise_variances,
     compute_max_explained_share,
@@ -106,6 +107,20 @@ def test_new_change_of_some_rows_does_not_hide_the_repetition_of_the_others():
     change, earlier = (sketch_tensors(ModelArrays({WEIGHT: array})) for array in (change, earlier))
     variances = choose_noise_variances(change, [earlier], MAX_SHARE_OF_FOUR)[WEIGHT]
     assert min(variances[:32]) > 1 and max(variances[32:]) == 0
+
+
+@pytest.mark.parametrize("shape", [(64, 128), (64, 32, 2, 2)])
+def test_only_the_repeated_columns_get_noise(shape):
+    earlier, change = create_change(0).reshape(shape), 4 * create_change(0, 1).reshape(shape)
+    change[:, :8] = earlier[:, :8]
+    sketch, earlier_sketch = (sketch_tensors(ModelArrays({WEIGHT: array})) for array in (change, earlier))
+    variances = choose_noise_variances(sketch, [earlier_sketch], MAX_SHARE_OF_FOUR)
+    assert variances.keys() == {COLUMNS_PREFIX + WEIGHT}
+    base = BASE | {WEIGHT: BASE[WEIGHT].reshape(shape)}
+    update = create_update(base, change, 0)
+    noise = blind_update(SPEC, update, base, variances, 1).tensors[WEIGHT] - update.tensors[WEIGHT]
+    assert not noise[:, 8:].any()
+    assert np.square(noise).sum() / np.square(change[:, :8]).sum() == pytest.approx(1.5, rel=0.2)
 
 
 @pytest.mark.parametrize(

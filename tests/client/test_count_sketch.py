@@ -5,7 +5,7 @@ import zlib
 import numpy as np
 import pytest
 
-from fedmerge.client.count_sketch import MAX_BUCKET_COUNT, compute_count_sketch, sketch_named_rows
+from fedmerge.client.count_sketch import MAX_BUCKET_COUNT, compute_count_sketch, sum_named_rows
 from fedmerge.formats.digest import BLOCK_BYTES
 from fedmerge.formats.dtypes import NUMPY_DTYPES
 
@@ -39,4 +39,4 @@ def test_named_rows_are_added_with_the_sign_and_group_of_their_checksum(row_coun
     for name, row in zip(names, rows, strict=True):
         checksum = zlib.crc32(str(name).encode())
         sums[checksum % 251] += row if checksum >> 31 else -row
-    np.testing.assert_array_equal(sketch_named_rows(rows, names), compute_count_sketch(sums))
+    np.testing.assert_array_equal(sum_named_rows(rows, names), sums)

@@ -221,6 +221,31 @@ def test_repeated_change_gets_noise_if_a_restore_lost_the_number_of_its_base(sta
     assert recovery.compute_explained_shares(known, changes[3:]) < recovery.MAX_EXPLAINED_SHARE
 
 
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_members_blind_as_many_merges_as_a_restore_lost_if_they_repeat_them(
+    start_cluster, tmp_path, is_repeated
+):
+    """The members have each base in their caches during the upload, and no longer after the restore."""
+    cluster = start_cluster(node_count=2)
+    history = History(cluster, tmp_path, 0, member_count=3)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+
+    def run_round(*seed):
+        for member, client in enumerate(history.clients):
+            version, change = client.get_version(), recovery.create_change(member, *seed)
+            update = recovery.create_update(read_model(client.download_model(version)), change, version)
+            receipt = client.upload(update)
+        client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS)
+        return receipt.digest != update.digest
+
+    assert [run_round(depth) for depth in range(3)] == [False] * 3
+    revert_to_backup(cluster, tmp_path / "backup")
+    for client in history.clients:
+        shutil.rmtree(client.get_state_path("models"))
+    offset = 0 if is_repeated else 10
+    assert [run_round(offset + depth) for depth in range(4)] == [is_repeated] * 3 + [False]
+
+
 def test_update_from_the_recovered_version_gets_no_noise_when_it_is_sent_again(start_cluster, tmp_path):
     """No lost merge can have had it."""
     cluster = start_cluster(node_count=2)

@@ -1,9 +1,12 @@
 """Rounds whose updates travel as 8-bit changes."""
 
+import json
+
 import numpy as np
 import pytest
 
 from fedmerge import Update, UploadRejectedError, merge_updates, read_model
+from fedmerge.client.blinding import blind_update
 from fedmerge.formats.tensor_file import write_model_file
 from tests.support import recovery
 from tests.support.changes import BASE, SPEC, create_update
@@ -61,3 +64,24 @@ def test_quantized_change_is_blinded_only_if_it_is_repeated(federation, is_repea
     for name in updates[0].quantized_names:
         *known, absent = (np.subtract(model[name], BASE[name]) for model in models)
         assert recovery.compute_explained_shares(known, [absent]) < recovery.MAX_EXPLAINED_SHARE
+
+
+def test_blinded_update_keeps_its_8_bit_changes(federation, tmp_path):
+    run_round(federation)
+    federation.operator.roll_back(0)
+    version, updates, receipts = run_round(federation, 3)
+    export = federation.operator.export_version(version.number, tmp_path / "export")
+    uploaded = Update.load(export.get_input_path("member-00"))
+    assert uploaded.digest == receipts[0].digest != updates[0].digest
+    assert uploaded.quantized_names == updates[0].quantized_names == {"layers.0.weight", "layers.1.weight"}
+    assert run_json_command("replay", "--from-export", export.path)["matches"]
+
+
+def test_blinding_record_of_an_earlier_sdk_restores_the_float32_update(federation):
+    client, variances = federation.clients["member-00"], {"layers.0.weight": 1.5}
+    update = create_update(0, 0, digest=client.get_version(0).model_digest)
+    blinded = blind_update(SPEC, update.decode_changes(BASE), BASE, variances, 2)
+    client.get_state_path("uploads").mkdir(parents=True, exist_ok=True)
+    record = json.dumps({"variances": variances, "salt": 2, "digest": blinded.digest})
+    (client.get_state_path("uploads") / f"{update.digest}.json").write_text(record)
+    assert client.upload(update).digest == blinded.digest

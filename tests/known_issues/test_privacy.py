@@ -54,7 +54,6 @@ def list_repetition_downloads(earlier, later):
     return [*list_downloads(*results), earlier[0], updates[0].tensors[WEIGHT] - BASE[WEIGHT]]
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Sketches cover only tensors and rows.")
 def test_repeated_columns_do_not_reveal_those_of_an_absent_member():
     earlier = {member: create_change(member) for member in range(5)}
     later = {m: np.hstack([earlier[m][:, :32], create_change(m, 1)[:, 32:]]) for m in range(4)}
@@ -82,9 +81,6 @@ def test_changes_that_recur_in_the_next_round_do_not_reveal_an_absent_member(sha
     check_hidden([*(m[WEIGHT] - BASE[WEIGHT] for m in models[1:]), create_change(0)], create_change(3))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="Members blind only the first merge after a restore."
-)
 def test_second_merge_after_a_restore_that_lost_two_hides_an_absent_member(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     history = History(cluster, tmp_path, 0, member_count=4)
@@ -123,15 +119,20 @@ def test_sparse_change_of_a_class_of_one_member_is_hidden_as_by_a_third_input():
     check_hidden([published], trained, max_share=0.95)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="A plain dictionary identifies no state directory."
+COPY_XFAIL = pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="Copied arrays identify no state directory."
 )
-def test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory(create_federation, tmp_path):
+
+
+@pytest.mark.parametrize("convert_array", [np.asarray, pytest.param(np.copy, marks=COPY_XFAIL)])
+def test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory(
+    create_federation, tmp_path, convert_array
+):
     """The operator can average away noise that differs between rounds."""
 
     def compute_rare_mean(config_path, added_label):
         client, model = fedmerge.Client(config_path), create_model()
-        base_model = dict(read_model(client.download_model(0)))
+        base_model = {name: convert_array(a) for name, a in read_model(client.download_model(0)).items()}
         fedmerge.torch.load_model(model, base_model, spec=client.get_spec())
         loader = [create_batch([0, 1, 2], 0), (CENTERS[[3, added_label]], torch.tensor([3, added_label]))]
         update = fedmerge.torch.create_update(

@@ -90,7 +90,6 @@ def test_discounted_inputs_do_not_hide_the_only_other_change():
     np.testing.assert_array_equal(result.tensors["range"], BASE["range"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Members blind only their parameters.")
 def test_repeated_merge_does_not_reveal_the_buffer_of_an_absent_member():
     updates, variances = train_members(5), {tensor.name: 1.5 for tensor in NETWORK_SPEC.tensors}
     blinded = [blind_update(NETWORK_SPEC, update, BASE, variances, 1) for update in updates[1:]]

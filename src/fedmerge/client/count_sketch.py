@@ -59,8 +59,22 @@ def sketch_each_row(rows: Array) -> Array:
     return sketch
 
 
-def sketch_named_rows(rows: Array, names: Sequence[str | None]) -> Array:
-    """Return a sketch that depends neither on the order of ``rows`` nor on further rows of zeros."""
+def sketch_each_column(rows: Array) -> Array:
+    """Return a float32 linear sketch (N, at most 32) of each of the N indices of the second axis.
+
+    Row i of the sketch sums the rows i, i + 32 and so on, with pseudorandom signs. That takes one pass.
+    """
+    matrix = rows.reshape(len(rows), math.prod(rows.shape[1:]))
+    signs = _draw_signs(len(rows))
+    sums = np.empty((min(len(rows), _ROW_SKETCH_SIZE), matrix.shape[1]), np.float32)
+    for index in range(len(sums)):
+        group = slice(index, None, _ROW_SKETCH_SIZE)
+        sums[index] = np.einsum("i,ij", signs[group], matrix[group].astype(np.float32, copy=False))
+    return sketch_each_row(np.moveaxis(sums.reshape(len(sums), *rows.shape[1:]), 1, 0))
+
+
+def sum_named_rows(rows: Array, names: Sequence[str | None]) -> Array:
+    """Return 251 signed sums of ``rows``, which depend neither on their order nor on further rows of 0."""
     hashes = np.fromiter(map(zlib.crc32, map(str.encode, map(str, names))), np.int64, len(names))
     signs, groups = (2 * (hashes >> 31) - 1).astype(np.float32), (hashes % _ROW_GROUP_COUNT).astype(np.uint8)
     matrix = rows.reshape(len(names), -1)
@@ -68,4 +82,4 @@ def sketch_named_rows(rows: Array, names: Sequence[str | None]) -> Array:
     stops = np.cumsum(np.bincount(groups))
     for group, indices in enumerate(np.split(np.argsort(groups, kind="stable"), stops[:-1])):
         sums[group] = (signs[indices, None] * matrix[indices]).sum(axis=0)
-    return compute_count_sketch(sums)
+    return sums.reshape(len(sums), *rows.shape[1:])

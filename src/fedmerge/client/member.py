@@ -94,6 +94,9 @@ class Client(BaseClient):
             if error.code != "version_removed" or (receipt := self._find_blinded_receipt(update)) is None:
                 raise
             return receipt
+        if form is update and changes.may_repeat_lost_merge(update):
+            with suppress(ConflictError, InvalidInputError, NotFoundError):  # The cluster gives the reason.
+                form = changes.blind_update(update, self._list_manifests())
         while True:
             source_digest = None if form.digest == update.digest else update.digest
             if (origin := UploadOrigin(source_digest=source_digest, training=training)).identifiers:
@@ -103,9 +106,12 @@ class Client(BaseClient):
             except ConflictError as error:
                 if error.code != REPEATED_MERGE_CODE:
                     raise
-            versions = self._list_chain(latest, 0) if (latest := self.get_latest_version()) else []
-            form = changes.blind_update(update, [version.manifest for version in reversed(versions)])
-            headers = {BLINDED_HEADER: "true"}
+            form, headers = changes.blind_update(update, self._list_manifests()), {BLINDED_HEADER: "true"}
+
+    def _list_manifests(self) -> list[Manifest]:
+        """Return the whole manifest chain in ascending order."""
+        versions = self._list_chain(latest, 0) if (latest := self.get_latest_version()) else []
+        return [version.manifest for version in reversed(versions)]
 
     def _find_blinded_receipt(self, update: "Update") -> Receipt | None:
         """Send only the descriptor, because the tensors of ``update`` have no noise."""

@@ -1,10 +1,14 @@
-"""The secret seed that repeats the noise of a member's rare classes in every round."""
+"""The secret seeds of a member's noise. That of its rare classes is the same in every round."""
 
+import hashlib
 import hmac
 import secrets
 from pathlib import Path
 
+import numpy as np
+
 from fedmerge.client.files import get_partial_path, lock_partial_file, translate_state_errors
+from fedmerge.formats.dtypes import Array
 from fedmerge.formats.files import create_directory, write_file_durably
 
 _CACHED_MODEL_PATTERN = "models/" + "[0-9a-f]" * 64 + ".safetensors"
@@ -21,6 +25,11 @@ def read_noise_seed(model_path: Path | None, state_directory: Path | None) -> in
 def derive_noise_seed(directory: Path, node_id: int) -> int:
     """Return the seed of one of the nodes that share the secret in ``directory``."""
     return int.from_bytes(hmac.digest(_read_secret(directory), str(node_id).encode(), "sha256"))
+
+
+def create_noise_generator(array: Array, salt: int) -> np.random.Generator:
+    """Return the generator that blinds ``array``. Its seed is a hash that no other member can compute."""
+    return np.random.default_rng([int.from_bytes(hashlib.sha256(array.tobytes()).digest()), salt])
 
 
 @translate_state_errors()

@@ -34,7 +34,12 @@ class VersionFiles:
     fetch_info: Callable[[int], VersionInfo]
 
     def has_cached_model(self, model_digest: str) -> bool:
-        return get_model_path(self._get_cache_directory("model"), model_digest).exists()
+        return self.find_cached_model(model_digest) is not None
+
+    def find_cached_model(self, model_digest: str) -> Path | None:
+        """Return the path of a cached model, without verifying it."""
+        path = get_model_path(self._get_cache_directory("model"), model_digest)
+        return path if path.exists() else None
 
     def download_file(
         self,

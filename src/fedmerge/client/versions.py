@@ -100,6 +100,12 @@ class VersionHistory:
         return max(self._read_digests().items(), default=None)
 
     @translate_state_errors()
+    def list_lost_ranges(self) -> list[range]:
+        """Return the version numbers that the recorded manifests declare lost in a restore."""
+        pairs = itertools.pairwise(sorted(self._read_digests()))
+        return [range(parent + 1, number) for parent, number in pairs if number > parent + 1]
+
+    @translate_state_errors()
     def has_manifest(self, manifest: Manifest) -> bool:
         return self._read_digests().get(manifest.version) == manifest.digest
 

@@ -15,6 +15,7 @@ from torch import Tensor, nn
 from fedmerge.client.noise_seed import read_noise_seed
 from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
+from fedmerge.formats.file_maps import find_mapped_path
 from fedmerge.formats.integers import parse_sample_count
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.omission import omit_tensors
@@ -165,7 +166,8 @@ def create_update(
         require_class_names(spec, ())
     published = None if base_model is None else read_model_source(base_model)
     if noise_seed is None and published is not None:
-        noise_seed = read_noise_seed(published.path, getattr(base_version, "state_directory", None))
+        path = published.path or find_mapped_path(published)
+        noise_seed = read_noise_seed(path, getattr(base_version, "state_directory", None))
 
     if isinstance(class_names, Iterator):
         class_names = list(class_names)  # Each attempt reads them.
