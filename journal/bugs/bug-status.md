@@ -200,6 +200,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [Without an initial model, a member's own classifier was permuted, and a `peft` model refused](own-classifier-rows.md)
 - [An earlier backup of the same history counted as diverged](paged-audit-entry-counts-as-divergence.md)
 - [A history page took the tombstones of a later erasure](page-moves-erasure-tombstones.md)
+- [An export of a `peft` model lacked its adapters or all weights](peft-export-without-adapters.md)
 - [A recovery understated its losses](recovery-understated-its-losses.md)
 - [A refitted model had the previous preprocessing](refitted-model-with-previous-preprocessing.md)
 - [Only the first 100 rejections of a merge took effect](rejections-above-100.md)

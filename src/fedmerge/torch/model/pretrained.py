@@ -33,7 +33,13 @@ def write_pretrained_files(model: nn.Module, arrays: ModelArrays, directory: Pat
         if _is_instance(root, "peft", "PeftModel"):
             adapted: Any = deepcopy(root)
             load_model(adapted, arrays, class_names=class_names or None)
-            return _write_model_files(adapted.merge_and_unload(), class_names, directory)
+            merged = adapted.merge_and_unload()
+            name = _write_model_files(merged, class_names, directory)
+            if name == MODEL_NAME and _is_instance(merged, "huggingface_hub", "PyTorchModelHubMixin"):
+                # Its from_pretrained would silently skip every tensor, because they have peft's names.
+                (directory / MODEL_NAME).rename(directory / (name := UNMERGED_MODEL_NAME))
+                merged._save_pretrained(directory)
+            return name
         if not _is_instance(root, "transformers", "PreTrainedModel"):
             return _write_model_files(root, class_names, directory)
     with isolate_parameters(model) as root:

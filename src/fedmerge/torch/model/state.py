@@ -24,6 +24,7 @@ from fedmerge.formats.spec import ModelSpec, TensorSpec
 from fedmerge.formats.tensor_file import describe_array, write_tensor_file
 from fedmerge.formats.update_schema import validate_model_entries
 from fedmerge.torch.data.loader_state import list_loader_generators, preserve_loader_state
+from fedmerge.torch.model.adapters import refuse_merged_adapters, unmerge_adapters
 from fedmerge.torch.model.classifier_rows import (
     get_recorded_classes,
     list_resized_tensors,
@@ -207,6 +208,7 @@ def isolate_with_weights(model: nn.Module, loader: Any) -> Iterator[tuple[nn.Mod
     The arrays are the copy that restores the model, unless a module's own ``train`` can change tensors.
     """
     with _isolate_model(model, loader) as (root, snapshots):
+        refuse_merged_adapters(root)
         shared = {} if any(map(has_custom_modes, root.modules())) else snapshots
         weights = {
             name: _view_as_numpy(shared[id(tensor)].values)
@@ -391,6 +393,7 @@ def load_model(
         resized_tensors = list_resized_tensors(tensors, arrays)
         _check_architecture(source, arrays, tensors | resized_tensors)
         resize_classifier(model, root, resized_tensors, arrays.class_tensor_names)
+        unmerge_adapters(root)
         with use_training_mode(root):
             # Without the module versions in its _metadata, a state dictionary loads as a legacy checkpoint.
             state = root.state_dict()
@@ -403,6 +406,7 @@ def load_model(
 def copy_model_arrays(model: nn.Module) -> ModelArrays:
     with ExitStack() as stack:
         root = stack.enter_context(unwrap_model(model))
+        refuse_merged_adapters(root)
         if any(map(has_custom_modes, root.modules())):
             stack.enter_context(isolate_model(root))
         tensors = get_state_tensors(root)

@@ -1,0 +1,16 @@
+# An export of a `peft` model lacked its adapters or all weights
+
+**Found by.** An independent test.
+
+**Symptom.** After `merge_adapter()`, the export and the next `load_version` scored 26% instead of 97%. The export of `peft` around a
+`PyTorchModelHubMixin` loaded as random weights. `fedmerge verify` passed both.
+
+**Cause.** `load_model` replaced the merged weights, but the layers still skipped their adapters. The mixin's `from_pretrained` ignores unknown
+tensors, and the published file has peft's names.
+
+**Fix.** `load_model` unmerges the adapters first. An update and `save_model` refuse merged ones, which a reader would apply twice. The export
+has the mixin's own file with the adapters folded in, beside the published one.
+
+**Cost.** Such an export has two model files.
+
+**Tests.** tests/torch/test_peft_exports.py.

@@ -1,0 +1,59 @@
+"""A version's LoRA adapters reach production once, whatever the member has merged."""
+
+import peft
+import pytest
+import torch
+from huggingface_hub import PyTorchModelHubMixin
+from torch import nn
+
+import fedmerge.torch
+from tests.torch.stream_training import CENTERS, CLASS_NAMES, CatalogFederation, Stream, train_batches
+
+BATCHES = list(Stream([[0, 1, 2, 3]] * 2))
+
+
+class HubModel(nn.Module, PyTorchModelHubMixin):
+    def __init__(self, class_count=4):
+        super().__init__()
+        self.hidden, self.head = nn.Linear(6, 12), nn.Linear(12, class_count)
+
+    def forward(self, inputs):
+        return self.head(self.hidden(inputs).relu())
+
+
+def create_lora_model():
+    config = peft.LoraConfig(
+        r=2, target_modules=["hidden"], modules_to_save=["head"], init_lora_weights=False
+    )
+    return peft.get_peft_model(HubModel(), config)
+
+
+@pytest.fixture
+def member(create_federation, tmp_path):
+    path = CatalogFederation(create_federation, tmp_path, create_lora_model()).paths[0]
+    return fedmerge.torch.Member(path, create_lora_model(), BATCHES, class_names=CLASS_NAMES)
+
+
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_export_and_loaded_version_have_the_adapters(member, tmp_path, is_merged):
+    member.load_version(0)
+    expected = member.model(CENTERS)
+    if is_merged:
+        member.model.merge_adapter()
+    member.export_model(tmp_path / "store", 0)
+    assert member.client.verify_model(tmp_path / "store").number == 0
+    torch.testing.assert_close(HubModel.from_pretrained(tmp_path / "store")(CENTERS), expected)
+    torch.testing.assert_close(member.model(CENTERS), expected)
+    member.load_version(0)
+    torch.testing.assert_close(member.model(CENTERS), expected)
+
+
+def test_merged_adapters_are_neither_saved_nor_uploaded(member, tmp_path):
+    member.start_round()
+    train_batches(member, member.model, torch.optim.SGD(member.model.parameters(), 0.01), BATCHES)
+    member.model.merge_adapter()
+    for call in (member.finish_round, lambda: fedmerge.torch.save_model(member.model, tmp_path / "model")):
+        with pytest.raises(fedmerge.InvalidInputError, match="unmerge_adapter"):
+            call()
+    member.model.unmerge_adapter()
+    assert member.finish_round().round == 1
