@@ -78,8 +78,6 @@
 | --- | --- |
 | Changes that recur without a rollback are not blinded | `tests/known_issues/test_privacy.py::test_changes_that_recur_in_the_next_round_do_not_reveal_an_absent_member` |
 | Blinded repetitions exceed the bound | `tests/known_issues/test_privacy.py::test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bound` |
-| Weight decay counts as a change | `tests/merge/test_rare_changes.py::test_weight_decay_of_the_others_does_not_reveal_the_only_change_of_a_row` |
-| Rounding does not hide a sparse change | `tests/known_issues/test_privacy.py::test_sparse_change_of_a_class_of_one_member_is_hidden_as_by_a_third_input` |
 | The noise of rare classes can be averaged away | `tests/known_issues/test_privacy.py::test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory` |
 
 ### Mistakes that resemble valid input
@@ -167,6 +165,8 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A callback uploaded an unfinished training, or lost a finished one](callback-uploaded-unfinished-training.md)
 - [A failed download left its `.change` file](change-file-left-behind.md)
 - [A checkpoint that was loaded before `start_round` was overwritten silently](checkpoint-overwritten-by-start-round.md)
+- [Weight decay counted as a change of a row](weight-decay-counts-as-change.md)
+- [Rounding left a sparse change visible](rounding-keeps-sparse-change.md)
 - [A restart undid `set-zones --clear`](cleared-zones-return.md)
 - [Reading the configuration during a round stopped the next one](configuration-read-during-a-round.md)
 - [A node of an earlier release started on data that it damages](earlier-release-damages-newer-data.md)

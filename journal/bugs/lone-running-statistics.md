@@ -14,7 +14,4 @@ If the whole backbone is then the base's, the inputs' feature maps do not move t
 
 **Cost.** Statistics or flags that only two members change stay the base's. A row that three members train gets no momentum and no drift correction.
 
-**Still open**, each with an `xfail` test; neither was attempted. Members blind only parameters, so an exact repetition reveals an absent member's buffers.
-Weight decay counts as a change of a row.
-
 **Tests.** `tests/merge/test_rare_buffers.py`, and `test_row_of_the_mean_step_needs_four_changes` in `tests/merge/test_rare_changes.py`.

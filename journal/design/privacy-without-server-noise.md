@@ -81,5 +81,5 @@ recovered version cannot have been in a lost merge, and no longer counts as an e
 A hidden row that fewer than three inputs changed keeps the base's value. The earlier entry measured that at 1.1 points for a block
 that one of four members trains, against 0.4 for noise. The rule would erase exclusive products, and a whole round of three inputs with
 one strong discount. There the bound is 16/17, which needs an error of 1/16 of the change. Rounding to multiples of the row's root
-mean square gives 1/12, and a fit recovered 0.923. The rounding is public, so J includes it. It hides little of a row whose change has
-few large elements, or elements of one magnitude.
+mean square gives 1/12, and a fit recovered 0.923. The rounding is public, so J includes it. A row whose change has
+few large elements, or elements of one magnitude, [needs a dither](../bugs/rounding-keeps-sparse-change.md).

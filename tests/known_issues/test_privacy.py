@@ -99,9 +99,6 @@ def test_second_merge_after_a_restore_that_lost_two_hides_an_absent_member(start
     check_hidden([lost_change, run_two_rounds({3}), history.changes[0, 2]], history.changes[3, 2])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="Rounding hardly alters a row with one large element."
-)
 def test_sparse_change_of_a_class_of_one_member_is_hidden_as_by_a_third_input():
     names, generator = create_class_names(100), np.random.default_rng(0)
     spec = create_mlp_spec((128, 100), class_names=names)

@@ -1,11 +1,14 @@
 """The merge hides a change that it would not mix with two others."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 import torch
 from torch import nn
 
 from fedmerge import InvalidInputError, Update, create_mlp_spec, merge_updates
+from fedmerge.formats.changes import decode_change, encode_change
 from fedmerge.merge.api import OldBase
 from fedmerge.merge.permutation import permute_tensor
 from fedmerge.torch import create_update as create_torch_update
@@ -52,12 +55,65 @@ def test_rows_that_three_inputs_changed_and_unchanged_tensors_are_exact():
         np.testing.assert_array_equal(result.tensors[name], BASE[name])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Weight decay counts as a change of a row.")
 def test_weight_decay_of_the_others_does_not_reveal_the_only_change_of_a_row():
     changes = np.array([create_change(member) for member in range(6)])
     changes[1:, 60:] = -0.001 * BASE[WEIGHT][60:]
     published = list_downloads(merge_changes(changes))[0]
     assert compute_explained_shares([published[60:], BASE[WEIGHT][60:]], [changes[0, 60:]]) < 0.95
+
+
+OPTIMIZERS = {
+    "adamw": partial(torch.optim.AdamW, lr=1e-3),
+    "slow_adamw": partial(torch.optim.AdamW, lr=2e-5),
+    "adam": partial(torch.optim.Adam, lr=1e-3, weight_decay=1e-5),
+    "sgd": partial(torch.optim.SGD, lr=0.1, momentum=0.9, weight_decay=5e-4),
+}
+
+
+@pytest.mark.parametrize("is_quantized", [False, True])
+@pytest.mark.parametrize("optimizer_name", OPTIMIZERS)
+def test_embedding_rows_of_one_member_keep_the_base_under_weight_decay(optimizer_name, is_quantized):
+    """All members train the first 16 rows, only member 0 trains the next 16, and the others only decay."""
+    base, updates = BASE | {WEIGHT: 100 * create_change(9)}, []
+    for member in range(5):
+        weight = nn.Parameter(torch.tensor(base[WEIGHT]))
+        optimizer, row_count = OPTIMIZERS[optimizer_name]([weight]), 16 if member else 32
+        for _ in range(40 + 10 * member):
+            optimizer.zero_grad()
+            (weight[:row_count] * torch.tensor(create_change(member)[:row_count])).sum().backward()
+            optimizer.step()
+        trained = weight.detach().numpy()
+        if is_quantized:
+            trained = decode_change(base[WEIGHT], *encode_change(trained, base[WEIGHT]))
+        updates.append(create_update(base | {WEIGHT: trained}, 0, 0))
+    result = merge_updates(SPEC, updates, base_model=base, thread_count=1)
+    np.testing.assert_array_equal(result.tensors[WEIGHT][16:], base[WEIGHT][16:])
+    assert not result.mean_step.read_change(WEIGHT)[16:].any()
+    mean = np.mean([update.tensors[WEIGHT] for update in updates], axis=0)
+    np.testing.assert_allclose(result.tensors[WEIGHT][:16], mean[:16], atol=1e-5)
+
+
+def test_weight_decay_leaves_an_embedding_row_of_two_members_withheld_and_such_a_unit_rounded():
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Embedding(64, 128), nn.Linear(128, 64), nn.Linear(64, 4))
+    spec, base, updates = derive_spec(model, torch.arange(2)), copy_model_arrays(model), []
+    fisher = {name: np.ones_like(array) for name, array in base.items()}
+    for member in range(4):
+        tensors = {name: 0.999 * array for name, array in base.items()}
+        for index, name in enumerate(("0.weight", "1.weight")):
+            row_count = 64 if member < 2 else 16
+            tensors[name][:row_count] += create_change(member, index)[:row_count] / 4
+        updates.append(Update.from_arrays(tensors, fisher, 100))
+    result = merge_updates(spec, updates, base_model=base, thread_count=1)
+    np.testing.assert_array_equal(result.tensors["0.weight"][16:], base["0.weight"][16:])
+    *known, other = ((item.tensors["1.weight"] - base["1.weight"])[16:] for item in (result, *updates[:2]))
+    assert 0.8 < compute_explained_shares([*known, base["1.weight"][16:]], [other]) < 16 / 17
+
+
+def test_training_that_is_a_tenth_of_the_weight_decay_counts_as_a_change():
+    decay = 0.1 * BASE[WEIGHT] / BASE[WEIGHT].std()
+    changes = np.array([create_change(member) - decay for member in range(3)]) / 10
+    np.testing.assert_allclose(list_downloads(merge_changes(changes))[0], changes.mean(axis=0), atol=1e-6)
 
 
 def test_row_of_the_mean_step_needs_four_changes():

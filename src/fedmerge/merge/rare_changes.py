@@ -1,4 +1,4 @@
-"""Hides the changes that a merge would not mix with two others. No rule here is random or secret.
+"""Hides the changes that a merge would not mix with two others. Every rule here is deterministic.
 
 A hidden row that fewer than three inputs changed is *withheld*: every input reads as the base there. That
 would erase a class that one member stocks, and a whole round of three inputs with one strong discount, so
@@ -23,6 +23,15 @@ from fedmerge.merge.parallel import list_row_blocks
 from fedmerge.merge.permutation import compute_axis_index, compute_column_index, permute_tensor
 from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT, find_hiding_inputs
 from fedmerge.merge.views import ContextView, OverridingContext
+from fedmerge.merge.weight_decay import (
+    find_decayed_rows,
+    find_halved_rows,
+    is_batch_norm_source,
+    is_unit_weight,
+)
+
+_MAX_EXPLAINED_SHARE = 16 / 17
+"""What a fit recovers of a change if a third input has the least size weight."""
 
 
 def hide_rare_changes(
@@ -82,10 +91,20 @@ def _order_columns(inputs: AlignedInputs, index: int, name: str, base_rows: Arra
 
 
 def count_changes(inputs: AlignedInputs, name: str, rows: slice, max_count: int) -> tuple[Array, Array]:
-    """Return how many inputs changed each row, and how many without a strong discount, to ``max_count``."""
+    """Return how many inputs changed each row, and how many without a strong discount, to ``max_count``.
+
+    Weight decay hides nothing. It counts only where no input has another change: in all of ``rows``, or in a
+    row that it halves, which the base would revive. It also counts before a BatchNorm, whose running
+    statistics describe the decayed rows. The next layer depends on a unit that two inputs trained, so there
+    it counts like a change with a strong discount, and the row is rounded instead of withheld.
+    """
     tensor, is_hiding = inputs.get_tensor_spec(name), find_hiding_inputs(inputs.shares)
-    counts, hiding_counts = np.zeros((2, math.prod(tensor.shape[:1])), int)
-    selected = np.arange(counts.size)[rows]
+    counts, decay_counts = np.zeros((2, 2, math.prod(tensor.shape[:1])), int)
+    (total_counts, hiding_counts), is_halved = counts, np.zeros(counts.shape[1], bool)
+    ignores_decay = inputs.parameters.ignores_weight_decay and not is_batch_norm_source(
+        inputs.plan.spec, name
+    )
+    selected = np.arange(total_counts.size)[rows]
     for block in list_row_blocks(selected.size, math.prod(tensor.shape[1:]), size_multiple=4):
         undecided = selected[block]
         base, first_row = _read_rows(inputs, BASE_INDEX, name, undecided), undecided[0]
@@ -96,11 +115,18 @@ def count_changes(inputs: AlignedInputs, name: str, rows: slice, max_count: int)
             values = _read_rows(inputs, index, name, held if order is None else order[held])
             base_rows = _order_columns(inputs, index, name, base[convert_to_slice(held - first_row)])
             is_changed = (values != base_rows).any(axis=1)
-            counts[held] += is_changed
+            if ignores_decay and (is_decayed := find_decayed_rows(values, base_rows, is_changed)).any():
+                is_changed &= ~is_decayed
+                decay_counts[: 1 + is_hiding[index], held[is_decayed]] += 1
+                is_halved[held[is_decayed]] |= find_halved_rows(values[is_decayed], base_rows[is_decayed])
+            total_counts[held] += is_changed
             hiding_counts[held] += is_changed & is_hiding[index]
             if not (undecided := undecided[hiding_counts[undecided] < max_count]).size:
                 break
-    return counts, hiding_counts
+    if is_unit_weight(inputs.plan.spec, name):
+        total_counts += decay_counts[0] * (total_counts == MIN_CONTRIBUTOR_COUNT - 1)
+    counts += decay_counts * ((is_halved & (total_counts == 0)) | (not total_counts.any()))
+    return total_counts, hiding_counts
 
 
 def round_changes(changes: Array, is_vector: bool) -> Array:
@@ -115,6 +141,32 @@ def round_changes(changes: Array, is_vector: bool) -> Array:
     units = np.sqrt(np.where(squares > 0, squares / changes.shape[1], 1))[:, None]
     rounded: Array = np.rint(changes / units) * units
     return rounded
+
+
+def dither_exposed_rows(changes: Array, rounded: Array, columns: Array | None) -> Array:
+    """Round those float64 ``changes`` (M, N) again that ``rounded`` reveals, with a subtractive dither.
+
+    Plain rounding hardly alters a row with few large elements, or elements of one magnitude. With the dither,
+    the error is 1/12 of the squared norm for any row. Its seed is the sum of the change's bit patterns, which
+    no other member knows, and which a repetition keeps. ``columns`` aligns the columns.
+    """
+    squares = dot_rows(changes, changes)
+    max_products = _MAX_EXPLAINED_SHARE * squares * dot_rows(rounded, rounded)
+    is_exposed = np.square(dot_rows(changes, rounded)) > max_products
+    changes, units = changes[is_exposed], np.sqrt(squares[is_exposed] / changes.shape[1])[:, None]
+    seeds = _hash_integers((changes + 0.0).view(np.uint64)).sum(axis=1, dtype=np.uint64)
+    indices = np.arange(changes.shape[1]) if columns is None else np.argsort(columns, kind="stable")
+    dither = (_hash_integers(seeds[:, None] + indices.astype(np.uint64)) >> np.uint64(11)) * 2.0**-53
+    result = rounded.copy()
+    result[is_exposed] = (np.rint(changes / units + dither) - dither) * units
+    return result
+
+
+def _hash_integers(values: Array) -> Array:
+    """Apply the output function of SplitMix64 to uint64 ``values``."""
+    for shift, factor in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1)):
+        values = (values ^ (values >> np.uint64(shift))) * np.uint64(factor)
+    return values
 
 
 @dataclass(frozen=True)
@@ -142,7 +194,11 @@ class _HidingContext(ContextView):
         values = _order_columns(self.inputs, input_index, name, base_rows).astype(np.float64)
         if (is_rounded := self.rounded[name][aligned_rows[positions]]).any():
             changes = matrix[positions[is_rounded]] - values[is_rounded]
-            values[is_rounded] += round_changes(changes, len(tensor.shape) < 2)
+            rounded = round_changes(changes, len(tensor.shape) < 2)
+            if self.inputs.parameters.dithers_exposed_rows and changes.shape[1] > 1:
+                columns = compute_column_index(tensor, self.inputs.permutations[input_index])
+                rounded = dither_exposed_rows(changes, rounded, columns)
+            values[is_rounded] += rounded
         matrix[positions] = clip_to_dtype(values, tensor)
         return matrix.reshape(array.shape)
 

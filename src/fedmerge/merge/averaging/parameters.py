@@ -42,6 +42,10 @@ class AveragingParameters:
 
     min_mean_step_change_count: int = 4
     """A row of the mean step is 0 unless this many inputs without a strong discount changed it."""
+    ignores_weight_decay: bool = True
+    """Whether a row that an input changed only by weight decay counts as unchanged."""
+    dithers_exposed_rows: bool = True
+    """Whether a rare change that plain rounding hardly alters is rounded with a dither."""
 
     def adapt_to_missing_base(self) -> Self:
         """Without a base there is no drift over rounds to damp."""

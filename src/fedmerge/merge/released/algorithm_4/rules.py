@@ -15,7 +15,12 @@ from fedmerge.merge.released.algorithm_4.coverage import measure_coverage
 from fedmerge.merge.released.algorithm_4.estimation import estimate_classes
 from fedmerge.merge.rules import MergeRules
 
-_AVERAGING_PARAMETERS = AveragingParameters(min_mean_step_change_count=0, limits_extrapolation=False)
+_AVERAGING_PARAMETERS = AveragingParameters(
+    min_mean_step_change_count=0,
+    ignores_weight_decay=False,
+    dithers_exposed_rows=False,
+    limits_extrapolation=False,
+)
 _FIT_PARAMETERS = FitParameters(is_enabled=False)
 _OUTLIER_PARAMETERS = OutlierParameters(discounts_missing_bases=False, withholds_statistics=False)
 _CLASSIFIER_PARAMETERS = ClassifierParameters(
