@@ -208,6 +208,24 @@ async def test_only_a_successor_keeps_finished_results(executors, monkeypatch, o
     assert len(calls) == expected_call_count
 
 
+async def test_successor_that_the_metadata_store_delays_keeps_finished_results(executors, monkeypatch):
+    """With two slow voters, a successor started its attempt 45 s after its predecessor's had ended."""
+    calls = []
+
+    def count_call(context):
+        calls.append(None)
+        return {"first": np.zeros(1, np.uint8)}
+
+    summary = Task("summary", partial(compute_summary, ["first"]), dependencies=("first",))
+    first = Task("first", count_call, cost_seconds=1000)
+    graph = TaskGraph({"first": first, "summary": summary}, "summary", {"first": "first"})
+    monkeypatch.setattr(worker_run, "build_task_graph", lambda plan: graph)
+    await interrupt_merge(executors["node0"], 0.5)
+    await asyncio.sleep(45)
+    await executors["node1"].run_merge(JOB, store_files=True, may_resume=True)
+    assert len(calls) == 1
+
+
 @pytest.mark.parametrize("may_resume", [False, True])
 async def test_former_coordinator_cannot_end_the_run_of_its_successor(executors, monkeypatch, may_resume):
     has_started, may_finish = threading.Event(), threading.Event()

@@ -25,7 +25,8 @@ from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.service import StorageService
 
 _COORDINATOR_TIMEOUT_SECONDS = 20.0
-_SUCCESSOR_TIMEOUT_SECONDS = 30.0  # Above the longest timeout of an unreachable coordinator's lease.
+# Above a lease's timeout, an election among slow voters, and the backoff of 2 minutes after lost nodes.
+_SUCCESSOR_TIMEOUT_SECONDS = 180.0
 _DETACHED_POLL_SECONDS = 0.1
 _RELEASE_DELAY_SECONDS = 10.0  # Until the publication and the first downloads are over.
 
