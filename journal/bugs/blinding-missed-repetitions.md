@@ -9,8 +9,15 @@
 | After a restore that lost two merges, the second revealed its whole change. | The cluster does not know how many merges it lost, and demanded one comparison. | The SDK counts them from its uploads' lost bases, and compares by itself. With a cached base, it sketches the change instead of the weights, so a new training needs no noise although its predecessor's base is lost. |
 | Blinded updates were three times as large. | The SDK decoded the 8-bit changes and sent float32. | It encodes them again. A record of an earlier SDK still gives the bytes that it sent. |
 
-**Cost.** A sketch has 128 more bytes per column. The first blinding of a model with buffers downloads the replaced version, unless it is cached. A small backbone's
-copy without noise is still float32.
+**Cost.** The table has the points that a repeated merge loses, in 160 rounds with BatchNorm and three to six inputs, from held-out seeds of `tests/properties` (72000 and up, 73000 and up).
+
+| Mean; worst | Exact repetition | New batches |
+| --- | --- | --- |
+| Before | 0.65; 10.8 | 0.53; 12.9 |
+| With columns and buffers | 0.72; 10.2 | 0.61; 20.4 |
+
+A sketch has 128 more bytes per column. For a matrix of 2.4 million elements it takes 9 ms instead of 8, or 15 for float32 weights with a cached base. The first blinding of a model with buffers downloads the replaced version, unless it is cached. A small backbone's
+copy without noise is still float32, so a small MLP's update grew from 498 to 931 kB.
 
 **Limits.** Running statistics must fit the weights, so their noise ends at a quarter of a deviation or of a variance. After a restore the replaced version is lost,
 so a buffer that all members changed to one value gets noise too.

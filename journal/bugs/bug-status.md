@@ -77,6 +77,9 @@
 | Bug | Test |
 | --- | --- |
 | Changes that recur without a rollback are not blinded | `tests/known_issues/test_privacy.py::test_changes_that_recur_in_the_next_round_do_not_reveal_an_absent_member` |
+| The noise of running statistics is limited | `tests/known_issues/test_privacy.py::test_repeated_merge_hides_running_means_that_differ_by_a_standard_deviation` |
+| Changes are not counted per column | `tests/known_issues/test_privacy.py::test_columns_that_one_member_changed_are_not_published` |
+| Weight decay counts as a change in a vector | `tests/known_issues/test_privacy.py::test_weight_decay_of_the_others_does_not_reveal_the_only_change_of_a_vector_element` |
 | Blinded repetitions exceed the bound | `tests/known_issues/test_privacy.py::test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bound` |
 | The noise of rare classes can be averaged away | `tests/known_issues/test_privacy.py::test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory` |
 

@@ -16,7 +16,9 @@ Withholding the units that only the third of three members left inactive cost se
 is rounded instead, which costs it 0.2, and lets each of the two recover up to 0.94 of the other's row.
 
 **Cost.** A row that no member trains no longer decays, because it would otherwise show which rows one member trained. Training below 1/32 of a row's
-decay counts as decay. A trained row needs one more comparison of 32 elements.
+decay counts as decay. For each input that it reads, a count takes 0.6 ms more for a trained matrix of 2.4 million elements, and 9 ms for one that AdamW only decayed;
+the L2 penalty of Adam also needs a sort. With the dither, the rule changed 17 of 249 ordinary merges from the held-out seeds 74000 and up of `tests/properties`.
+The worst lost 0.15 points, and the mean was under 0.01.
 
 **Limits.** A layer before a BatchNorm, a vector, a row of under 4 elements, and a late input whose own base has another row still count as changed.
 

@@ -65,6 +65,14 @@ The table counts three draws of the noise for each of the first two rounds.
 
 The held-out losses are four rounds with BatchNorm and 16 or 32 units. There an exact discriminant loses 3 to 10 points too, which only less noise would avoid.
 
+### Attempts that were not kept
+
+| Attempt | Result |
+| --- | --- |
+| Compare every upload with the previous round's, so that one rule covers all repetitions | A member's successive changes are correlated. In ordinary second rounds of three to six inputs, 247 of 334 updates would get noise. A limit near a cosine of 1 would only catch a script that uploads a stored change. |
+| Scale a parameter's noise by its distance from the replaced version, as for buffers | In the [same 160 rounds](../bugs/blinding-missed-repetitions.md), an exact repetition lost 0.54 points instead of 0.72, and at worst 6.5 instead of 10.2. But with new batches the worst was 33.8 instead of 20.4. |
+| More noise for a merge of three that is repeated with another member | By calculation, a fit recovers 1 / (2 - 1 / (2 + v)) at the variance v, which is above 1/2 for every v. Even 0.53 needs v = 7 instead of 1.5, in every repeated merge of three. |
+
 ### After a recovery
 
 A restore can lose the number of an update's base and publish that model again. The SDK took the missing number for an independent start and added no noise,

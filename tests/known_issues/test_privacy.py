@@ -15,6 +15,7 @@ from fedmerge.client.blinding import (
 )
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS
+from fedmerge.torch.model.state import copy_model_arrays
 from tests.end_to_end.test_differencing import History
 from tests.known_issues.support import PromiseViolationError, check_promise
 from tests.merge.test_rare_changes import list_downloads, merge_changes
@@ -141,3 +142,40 @@ def test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory(
     first, repeated, other = (compute_rare_mean(paths[i], label) for i, label in ((0, 0), (0, 1), (1, 2)))
     ratio = np.linalg.norm(repeated - first) / np.linalg.norm(other - first)
     check_promise(ratio < 0.1, f"One member's noise differs {ratio:.2f} times as much as two members' noise.")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Changes are counted per row.")
+def test_columns_that_one_member_changed_are_not_published():
+    """In a layer with one-hot inputs, a column belongs to one token."""
+    changes = np.array([create_change(member) for member in range(6)])
+    changes[1:, :, 96:] = 0
+    check_hidden([list_downloads(merge_changes(changes))[0][:, 96:]], changes[0, :, 96:], max_share=0.95)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="One element does not show that it only decayed."
+)
+def test_weight_decay_of_the_others_does_not_reveal_the_only_change_of_a_vector_element():
+    name, change, updates = "layers.0.bias", create_change(0)[32:, 0], []
+    for member in range(6):
+        bias = 0.999 * BASE[name]
+        bias[:32] += create_change(member)[:32, 0]
+        bias[32:] += change * (member == 0)
+        updates.append(create_update(BASE | {name: bias}, create_change(member, 1), 0))
+    published = merge_updates(SPEC, updates, base_model=BASE, thread_count=1).tensors[name] - BASE[name]
+    check_hidden([published[32:], BASE[name][32:]], change, max_share=0.95)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="The noise ends at a quarter of a standard deviation."
+)
+def test_repeated_merge_hides_running_means_that_differ_by_a_standard_deviation():
+    model = torch.nn.Sequential(torch.nn.BatchNorm1d(1024), torch.nn.Linear(1024, 4))
+    spec, base = fedmerge.torch.derive_spec(model, torch.zeros(2, 1024)), copy_model_arrays(model)
+    name, means = "0.running_mean", np.random.default_rng(0).standard_normal((4, 1024), np.float32)
+    fisher = {t.name: np.ones(t.shape, np.float32) for t in spec.tensors if t.has_importance}
+    updates = [Update.from_arrays(base | {name: mean}, fisher, 100) for mean in means]
+    variances = {name: 1 / compute_max_explained_share(4, 1) - 1}
+    blinded = [blind_update(spec, update, base, variances, 1) for update in updates[:3]]
+    published = [merge_updates(spec, inputs, base_model=base).tensors[name] for inputs in (updates, blinded)]
+    check_hidden([*published, means[0]], means[3])

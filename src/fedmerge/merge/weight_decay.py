@@ -31,7 +31,7 @@ def is_unit_weight(spec: ModelSpec, name: str) -> bool:
 
 def find_halved_rows(values: Array, base: Array) -> Array:
     """Return a mask (M,) of the rows of ``values`` (M, N) with under half the norm of those of ``base``."""
-    values, base = values.astype(np.float64), base.astype(np.float64)
+    values, base = (a.astype(np.promote_types(a.dtype, np.float32), copy=False) for a in (values, base))
     return np.asarray(4 * dot_rows(values, values) < dot_rows(base, base))
 
 
@@ -52,21 +52,21 @@ def find_decayed_rows(values: Array, base: Array, is_changed: Array) -> Array:
     if not rows.size:
         return is_decayed
     rounding_error = max(float(np.spacing(np.ones((), base.dtype))) / 2, _MIN_ROUNDING_ERROR)
-    base = base[rows].astype(np.float64)
-    magnitudes, decays = np.abs(base), (base - values[rows]) * np.where(base < 0, -1, 1)
-    squared_decays, squared_norms = dot_rows(decays, decays), dot_rows(base, base)
-    tolerances = _MAX_RESIDUAL_RATIO**2 * squared_decays
-    growths = np.minimum(decays, 0)
-    is_shrinking = (dot_rows(growths, growths) <= tolerances) & (squared_decays <= squared_norms * 2)
-    tolerances += rounding_error**2 * squared_norms
-    rates = dot_rows(decays, magnitudes) / np.where(squared_norms > 0, squared_norms, 1)
-    residuals = decays - rates[:, None] * magnitudes
-    is_nonlinear = is_shrinking & (dot_rows(residuals, residuals) > tolerances)
-    errors = _compute_interpolation_errors(magnitudes[is_nonlinear], decays[is_nonlinear])
-    is_shrinking[is_nonlinear] = (errors <= tolerances[is_nonlinear]) & (
-        base.shape[1] >= _MIN_NONLINEAR_COLUMN_COUNT
-    )
-    is_decayed[rows] = is_shrinking
+    dtype = np.result_type(*(np.promote_types(array.dtype, np.float32) for array in (values, base)))
+    base = base[rows].astype(dtype, copy=False)
+    changes = values[rows].astype(dtype, copy=False) - base
+    squares, products, norms = dot_rows(changes, changes), dot_rows(changes, base), dot_rows(base, base)
+    is_shrinking, max_squares = (products < 0) & (squares <= 2 * norms), _MAX_RESIDUAL_RATIO**2 * squares
+    residuals = squares - products * products / np.where(norms > 0, norms, 1)
+    is_decayed[rows] = is_shrinking & (residuals <= max_squares)
+    # The other candidates have large rounding errors or a nonlinear decay, and need their elements' signs.
+    other = np.flatnonzero(is_shrinking & ~is_decayed[rows])
+    decays = np.where(base[other] < 0, changes[other], -changes[other]).astype(np.float64)
+    growths, tolerances = np.minimum(decays, 0), max_squares[other] + rounding_error**2 * norms[other]
+    errors = residuals[other]
+    if base.shape[1] >= _MIN_NONLINEAR_COLUMN_COUNT:
+        errors = np.minimum(errors, _compute_interpolation_errors(np.abs(base[other]), decays))
+    is_decayed[rows[other]] = (dot_rows(growths, growths) <= max_squares[other]) & (errors <= tolerances)
     return is_decayed
 
 
