@@ -100,7 +100,6 @@
 | Bug | Test |
 | --- | --- |
 | A script's own `state_dict` has the catalog's rows | `tests/integrations/test_row_order.py::test_state_dictionary_of_a_member_with_a_part_of_the_catalog_follows_its_labels` |
-| A rejected training of SDK 0.4.0 is uploaded again | No test. It needs two releases. |
 
 ### Resources that no limit counts
 
@@ -206,10 +205,12 @@ Each file names its tests. A case that remains is among the open bugs.
 - [An export of a `peft` model lacked its adapters or all weights](peft-export-without-adapters.md)
 - [A recovery understated its losses](recovery-understated-its-losses.md)
 - [A refitted model had the previous preprocessing](refitted-model-with-previous-preprocessing.md)
+- [A rejected training of SDK 0.4.0 was uploaded again](rejected-training-of-earlier-release.md)
 - [Only the first 100 rejections of a merge took effect](rejections-above-100.md)
 - [`member remove` failed after about 1,020 removals](removal-reads-every-former-member.md)
 - [A removed version became the best one, or blocked a withdrawal](removed-version-is-selected.md)
 - [A repaired copy was deleted, leaked or counted as lost](repaired-copy-is-ignored.md)
+- [A program with unnormalised inputs reported before it was refused](report-before-scale-refusal.md)
 - [A restart sent a rejected training again](restart-undoes-rejection.md)
 - [A restore discarded intact models, and made lost ones unrepairable](restore-discards-models.md)
 - [After a restore, retention deleted the deployed version](restore-exposes-best-version-to-retention.md)

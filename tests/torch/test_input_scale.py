@@ -72,3 +72,15 @@ def test_published_normalization_replaces_the_expected_scale(create_federation, 
     assert run_round(4).number == 2
     with pytest.raises(InvalidInputError, match="the federation's have"):
         train_member(federation.config_paths["member-00"], 1)
+
+
+def test_inputs_of_another_scale_give_no_report(config_paths):
+    [train_member(path, 1) for path in config_paths][-1]()
+    raw_batches, batches = create_batches(255), create_batches(1)
+    member = Member(config_paths[0], create_model(), raw_batches, validation_loader=raw_batches)
+    with pytest.raises(InvalidInputError, match="the federation's have"):
+        member.start_round()
+    member.load_version()
+    assert not any(item.own for item in member.client.list_evaluations())
+    Member(config_paths[0], create_model(), batches, validation_loader=batches).start_round()
+    assert any(item.own for item in member.client.list_evaluations())

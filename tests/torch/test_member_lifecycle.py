@@ -1,6 +1,7 @@
 """A training is saved first, counted once, and discarded only if the cluster refuses it."""
 
 import io
+import json
 import math
 import shutil
 import threading
@@ -104,6 +105,34 @@ def test_checkpoint_of_a_rejected_training_is_refused(alliance, code):
     optimizer.load_state_dict(optimizer_state)
     with raises_code(code):
         second.finish_round()
+
+
+@pytest.mark.parametrize("is_upgraded_in_round", [False, True])
+def test_checkpoint_of_a_rejected_training_of_an_earlier_release_is_refused(alliance, is_upgraded_in_round):
+    def start_process():
+        (member := create_member(alliance.paths[0])).start_round()
+        member.attach_optimizer(optimizer := torch.optim.SGD(member.model.parameters(), 0.1))
+        return member, optimizer
+
+    path = start_process()[0].client.get_state_path("member.json")
+    record = json.loads(path.read_text())
+    del record["unfinished_round"]["training_id"]  # Release 0.4.0 has none, here and in its checkpoints.
+    path.write_text(json.dumps(record))
+    first, optimizer = start_process()
+    first.compute_loss(first.model(CENTERS[:4]), torch.arange(4)).backward()
+    optimizer.step()
+    optimizer_state = optimizer.state_dict()
+    first.finish_round()
+    if not is_upgraded_in_round:
+        record = json.loads(path.read_text())
+        path.write_text(json.dumps({key: record[key] for key in ("update_digest", "is_pending", "receipt")}))
+    alliance.operator.reject_input("member-00", round_number=1)
+    second, optimizer = start_process()
+    second.model.load_state_dict(first.model.state_dict())
+    optimizer.load_state_dict(optimizer_state)
+    with raises_code("invalid_checkpoint"):
+        second.finish_round()
+    assert train_member(alliance.paths[0], 1).finish_round().round == 1
 
 
 def test_update_is_saved_before_any_request_and_survives_a_crash_in_its_replacement(alliance, monkeypatch):

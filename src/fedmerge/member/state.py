@@ -25,6 +25,8 @@ logger = logging.getLogger("fedmerge")
 Content = TypeVar("Content")
 
 _MAX_REJECTED_TRAINING_COUNT = 16
+UNNAMED_TRAINING_ID = "0" * 64
+"""In ``rejected_training_ids``, a training that an earlier release began. Its checkpoints have no id."""
 
 
 class StoredReceipt(StoredRecord):
@@ -65,6 +67,7 @@ class MemberRecord(StoredRecord):
     is_pending: bool = False
     is_refused: bool = Field(default=False, alias="is_duplicate")  # The stored name.
     training: Training | None = None
+    has_unnamed_checkpoints: bool = False
     rejected_training_ids: tuple[Digest, ...] = ()
     receipt: StoredReceipt | None = None
     merged_version: int | None = None
@@ -198,10 +201,12 @@ class MemberState:
         """Replace the last round's update with the first one of ``training``."""
         with replace_file(self._stage_update(update, drift) / self._counts_path.name, 0o600) as file:
             file.write(TrainedCounts(counts=dict(trained_counts)).model_dump_json().encode())
+        started = (record := self.read_record()).unfinished_round
         self._write_record(
-            self.read_record(),
+            record,
             update_digest=update.digest,
             training=training,
+            has_unnamed_checkpoints=started is not None and started.training_id is None,
             is_pending=True,
             is_refused=False,
             receipt=None,
@@ -226,10 +231,11 @@ class MemberState:
     def record_refusal(self, *, is_faulty: bool, is_resumable: bool = False) -> None:
         """With ``is_resumable``, an unfinished round stays, whose checkpoint can give another update."""
         record = self.read_record()
-        rejected_ids = (
-            *record.rejected_training_ids,
-            *([record.training.id] if is_faulty and record.training else []),
-        )
+        rejected_ids = record.rejected_training_ids
+        if is_faulty and record.training:
+            rejected_ids += (record.training.id,)
+        if is_faulty and (record.training is None or record.has_unnamed_checkpoints):
+            rejected_ids += (UNNAMED_TRAINING_ID,)
         self._write_record(
             record,
             is_refused=True,

@@ -30,10 +30,14 @@ class InputScale(InputStatistics):
             samples = largest[0].detach().flatten(1).float()
             self.add_moments(samples.std(1).tolist(), samples.mean(1).tolist())
 
+    def matches_scale(self, expected_scale: float | None) -> bool:
+        scale, max_ratio = self.compute_scale(), _MAX_IMAGE_RATIO if self._has_images else _MAX_OTHER_RATIO
+        return not (scale and expected_scale) or 1 / max_ratio <= scale / expected_scale <= max_ratio
+
     def check_scale(self, expected_scale: float | None) -> None:
         """Refuse inputs that are far from ``expected_scale``, the ``input_scale`` of the base's manifest."""
-        scale, max_ratio = self.compute_scale(), _MAX_IMAGE_RATIO if self._has_images else _MAX_OTHER_RATIO
-        if scale and expected_scale and not 1 / max_ratio <= scale / expected_scale <= max_ratio:
+        if not self.matches_scale(expected_scale):
+            scale = self.compute_scale()
             raise InvalidInputError(
                 "input_scale_mismatch",
                 f"The median sample of loader has the standard deviation {scale:.3g}, but the federation's "

@@ -127,6 +127,7 @@ class Member:
             self._training.compute_scoring_prior,
             self._source.loader,
             None if baseline_model is None else prepare_baseline(baseline_model, model),
+            self._training.has_input_scale,
         )
         self._state = MemberState(self.client)
         self._context = MemberContext(

@@ -6,6 +6,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from fedmerge.errors import InvalidInputError
+from fedmerge.member.state import UNNAMED_TRAINING_ID
 from fedmerge.torch.member.checkpoints import RoundProgress, WeightExcerpt
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.trainer import RoundTrainer, StartingPoint
@@ -96,6 +97,7 @@ class ProgressTracker:
         lost_names = self._ranks.run_on_first_rank(
             partial(weights.select_identical_names, progress.changed_names)
         )
+        checkpoint_id = checkpoint and (checkpoint.training_id or UNNAMED_TRAINING_ID)
         if self._requires_checkpoint and is_identical and not progress.has_steps:
             raise InvalidInputError(
                 "invalid_checkpoint",
@@ -109,11 +111,12 @@ class ProgressTracker:
                     f"The loaded checkpoint was trained from {progress.base}, but this round starts from "
                     f"{self.base_name}. Load only a checkpoint of the version that start_round returned.",
                 )
-        elif is_trained and progress.training_id in self._settings.rejected_training_ids:
+        elif is_trained and checkpoint_id in self._settings.rejected_training_ids:
+            name = progress.training_id[:12] if progress.training_id else "of an earlier release"
             raise InvalidInputError(
                 "invalid_checkpoint",
-                f"The loaded checkpoint belongs to the training {str(progress.training_id)[:12]}, whose "
-                "update was rejected. Delete it, or name checkpoints after member.training_id.",
+                f"The loaded checkpoint belongs to the training {name}, whose update was rejected. "
+                "Delete it, or name checkpoints after member.training_id.",
             )
         elif progress.has_steps and is_identical:
             if self._settings.is_continued:

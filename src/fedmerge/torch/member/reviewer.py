@@ -1,7 +1,7 @@
 """A member's reports on versions, and its choice of the version for production."""
 
 import logging
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice
@@ -61,11 +61,18 @@ class VersionReviewer:
     compute_prior: PriorFunction | None
     training_loader: Iterable[Any]
     baseline: Baseline | None
+    has_input_scale: Callable[[Version], bool]
 
     def review_latest_version(self, own_update: Update | None) -> Version | None:
         """Report on the latest version. If that withdraws it, return the version that replaces it."""
         version = self.client.get_latest_version()
         if version is None or self.validation_loader is None or self.client.credentials.read_only:
+            return version
+        if not self.has_input_scale(version):
+            logger.warning(
+                "Version %d gets no report: the inputs of loader have another scale than it was trained on.",
+                version.number,
+            )
             return version
         (spec, suffix), own_score = select_scored_classes(self.client, version), None
         if spec is None or self._has_only_ignored_samples(spec, self.validation_loader):

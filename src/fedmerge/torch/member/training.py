@@ -177,6 +177,11 @@ class LocalTraining:
     def check_validation_inputs(self, validation_loader: Iterable[Any]) -> None:
         self._data.check_validation_inputs(validation_loader)
 
+    def has_input_scale(self, version: Version) -> bool:
+        """False only if ``inspect_data`` has measured a scale that ``start_round`` would refuse."""
+        expected_scale = version.manifest.input_scale
+        return not hasattr(self, "_data") or self._data.input_scale.matches_scale(expected_scale)
+
     def select_shard(self) -> Iterable[Any]:
         return self._data.select_shard()
 
@@ -194,8 +199,7 @@ class LocalTraining:
     def start_round(self, start: StartingPoint, settings: RoundSettings) -> None:
         """Load the starting point after ``inspect_data``, and refuse whatever would prevent an update."""
         if isinstance(start.version, Version) and settings.checks_input_scale:
-            expected_scale = start.version.manifest.input_scale
-            self._ranks.run_on_first_rank(partial(self._data.input_scale.check_scale, expected_scale))
+            self._ranks.run_on_first_rank(partial(self._check_input_scale, start.version, settings))
         trajectory = Trajectory(self._model, settings.sample_directory)
         has_checkpoint = self._ranks.run_on_first_rank(trajectory.contains_weights)
         is_overwritten = has_checkpoint and start.model is not None
@@ -236,6 +240,11 @@ class LocalTraining:
         self._round = current
         if self._checkpoint is not None:
             self._restore_progress(self._checkpoint)
+
+    def _check_input_scale(self, version: Version, settings: RoundSettings) -> None:
+        if not self.has_input_scale(version) and settings.on_input_mismatch is not None:
+            settings.on_input_mismatch()
+        self._data.input_scale.check_scale(version.manifest.input_scale)
 
     def end_round(self) -> None:
         if self._round is not None:
