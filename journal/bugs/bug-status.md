@@ -47,7 +47,7 @@
 | Degenerate features lower a version below its base | `tests/known_issues/test_small_federations.py::test_version_with_nearly_constant_features_keeps_the_accuracy_of_its_base` |
 | A member's unit order changes the predictions | `tests/known_issues/test_small_federations.py::test_unit_order_of_one_member_does_not_change_the_predictions` |
 | Late statistics lower a version below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_the_only_member_with_several_classes_is_late` |
-| A large backbone's predicted features are unchecked | `tests/merge/reference/test_prediction_check.py::test_prediction_is_checked_if_members_of_a_large_backbone_upload_no_features` |
+| Predicted features are unchecked without a backbone | `tests/merge/reference/test_prediction_check.py::test_prediction_is_checked_if_the_spec_has_no_backbone` |
 | An accurate transformer improves slowly | No test. It needs a pretrained model, which CI does not have. |
 | A ResNet's first unfrozen version loses accuracy | No test. It needs a pretrained model, which CI does not have. |
 | Only late inputs cost accuracy | No test. No quick case with a wide margin is known. |
@@ -56,13 +56,13 @@
 
 | Bug | Test |
 | --- | --- |
-| A new class displaces a look-alike without samples | `tests/known_issues/test_catalog_changes.py::test_round_of_new_classes_costs_no_old_class_half_of_its_samples` |
+| A new class displaces a look-alike without samples | `tests/merge/classifier/test_new_classes.py::test_new_class_takes_at_most_half_of_the_accuracy_of_a_nearly_identical_class` |
 | Added classes erase old ones in a small ArcFace network | No test. It takes seed 60020 of `tests.scenario`, which was not run on algorithm 5. |
 | A trained backbone forgets absent classes | `tests/torch/test_partial_rounds.py::test_ten_rounds_of_a_trained_backbone_keep_the_absent_classes_of_a_cosine_head` |
 | Absent look-alikes at the centre of the features lose their predictions | `tests/merge/classifier/test_placeholders.py::test_absent_look_alikes_at_the_center_of_the_features_keep_their_accuracy` |
 | An absent member's classes lose over 5 points | `tests/properties/test_absent_members.py::test_exclusive_classes_lose_at_most_five_points_on_average_in_three_absences` |
 | With a bias, a restored class's first training is discarded | `tests/known_issues/test_averaged_heads.py::test_training_of_a_restored_class_enters_its_first_version` |
-| A frozen cosine head predicts a retired class | `tests/known_issues/test_catalog_changes.py::test_frozen_cosine_head_predicts_no_retired_class` |
+| A cosine head predicts a retired class for an unknown input | No test. Every unit row is the best one for some features, but no input of the tests has those. |
 | An averaged head loses an absent member's classes | `tests/known_issues/test_averaged_heads.py::test_exclusive_classes_under_a_batch_norm_of_the_logits_lose_at_most_five_points_in_an_absence` |
 
 ### Privacy costs accuracy
@@ -155,6 +155,10 @@ Each file names its tests. A case that remains is among the open bugs.
 
 - [A refused `archive configure` left a wrong key, and upper-case keys were refused](archive-key-file.md)
 - [An archive segment named a model before its copy had ended](archive-names-uncopied-objects.md)
+- [A late update without its base undid training](late-update-without-its-base.md)
+- [A new class took the samples of old classes that it did not resemble](new-class-takes-unrelated-samples.md)
+- [A frozen cosine head predicted retired classes](frozen-cosine-head-predicts-retired.md)
+- [Adapters on a large backbone were merged without a check of the features](unchecked-large-backbone.md)
 - [Ordinary faults of the archive's storage stopped it, or went unnoticed](archive-storage-faults.md)
 - [Files that only the archive has were misreported or unreadable](archived-files-misreported.md)
 - [Attachments could publish other systems' secrets](attachments-with-foreign-secrets.md)

@@ -76,4 +76,3 @@ Unless the reference scores 0.5, nodes read the backbone's inputs once more, and
 
 - After a shortened step, the backbone learns slowly. No run of the whole DINOv2 on Fashion-MNIST has improved on its base; with the full step, its backbone itself got worse.
 - A ResNet with 384 images per member passes the check and falls from 83.4 to 74.2, so reviews may withdraw that version. Its error comes from the members' maps of classes that they do not stock.
-- Without uploaded features, as with adapters on a large backbone, nothing is checked.

@@ -1,18 +1,14 @@
 """Rounds that add or retire classes."""
 
-import pytest
 import torch
 
 from benchmarks.class_coverage import CoverageFederation, select_classes, train_base
 from fedmerge import merge_updates
 from fedmerge.torch import load_model
-from tests.known_issues.support import PromiseViolationError, check_promise
+from tests.known_issues.support import check_promise
 from tests.torch.test_cosine_head import CATALOG, SeparatedClasses
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="No sample shows the boundary to the old class."
-)
 def test_round_of_new_classes_costs_no_old_class_half_of_its_samples():
     """Even an identical new class would take only half."""
     torch.set_num_threads(1)
@@ -25,9 +21,6 @@ def test_round_of_new_classes_costs_no_old_class_half_of_its_samples():
     check_promise(loss <= 50, f"An old class lost {loss:.0f} points.")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="A cosine head normalises the retired row, a mean."
-)
 def test_frozen_cosine_head_predicts_no_retired_class():
     task = SeparatedClasses(0)
     base, _ = task.run_round(task.spec)

@@ -124,3 +124,38 @@ def test_unit_that_no_sample_activates_selects_no_retired_class(seed):
     for arrays in task.run_round(task.spec.replace_retired_classes(CATALOG[:4])):
         load_model(task.model, arrays)
         assert task.model[2](torch.eye(128)[:1])[0, :4].max() < 0
+
+
+def test_frozen_head_predicts_no_retired_class_on_a_cluster(create_federation, tmp_path):
+    """The last round's base has the retired rows already."""
+    task = SeparatedClasses(0)
+    load_model(task.model, task.run_round(task.spec)[0])
+    save_model(task.model, tmp_path / "initial")
+    federation = create_federation(
+        3, spec=task.spec, importance="kronecker", initial_model=tmp_path / "initial"
+    )
+    federation.operator.retire_classes(CATALOG[:4])
+    task.model[2].requires_grad_(False)
+
+    def train_member(path):
+        inputs, labels = task.draw_samples(len(CATALOG))
+        loader = [(inputs[labels >= 4], labels[labels >= 4])]
+        member = Member(path, task.model, loader, class_names=CATALOG)
+        member.start_round()
+        optimizer = torch.optim.AdamW(task.model[0].parameters(), 0.001)
+        member.attach_optimizer(optimizer)
+        train_model(
+            task.model,
+            loader,
+            lambda model, batch: member.compute_loss(model(batch[0]), batch[1]),
+            optimizer,
+            4,
+        )
+        return member, member.finish_round()
+
+    for _ in range(2):
+        member, receipt = [*map(train_member, federation.config_paths.values())][-1]
+        member.load_version(member.client.wait_for_version(receipt, DEFAULT_TIMEOUT_SECONDS))
+        inputs, labels = task.draw_samples(len(CATALOG))
+        assert task.model(torch.cat([inputs, torch.randn(3000, 24)])).argmax(dim=1).min() >= 4
+        assert (task.model(inputs).argmax(dim=1) == labels)[labels >= 4].float().mean() > 0.98

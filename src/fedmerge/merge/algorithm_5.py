@@ -16,6 +16,7 @@ from dataclasses import replace
 from fedmerge.merge.averaging.class_statistics import has_fitted_classifier
 from fedmerge.merge.builder import build_guarded_graph
 from fedmerge.merge.catalog import apply_catalog
+from fedmerge.merge.classifier.retired_direction import build_direction_tasks
 from fedmerge.merge.graph import MergePlan, TaskGraph
 from fedmerge.merge.mean_step import adapt_to_drift_correction
 from fedmerge.merge.omission import resolve_omissions
@@ -36,4 +37,5 @@ def build_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
     graph = restore_retired_rows(plan, graph, rules.keeps_trained_rows)
     # A fitted classifier also covers the classes that no input holds.
     graph = apply_catalog(plan, graph, fill_absent_rows=not has_fitted_classifier(plan))
-    return resolve_omissions(plan, relay_class_vectors(plan, retire_output_rows(plan.spec, graph)))
+    graph = retire_output_rows(plan.spec, graph, build_direction_tasks(plan, graph, rules))
+    return resolve_omissions(plan, relay_class_vectors(plan, graph))

@@ -73,12 +73,13 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
     tasks = [*alignment.tasks, *build_outlier_tasks(plan, alignment, rules.outlier_parameters)]
     tasks += build_coverage_tasks(plan, tasks[-1], rules.classifier_parameters)
     outliers, measurement = tasks[-1], None
-    if list_measured_inputs(plan) and any(supports_discriminant(plan, c) for c in list_components(plan.spec)):
+    is_fitted = any(supports_discriminant(plan, item) for item in list_components(plan.spec))
+    if is_fitted and list_measured_inputs(plan):
         measurement = Measurement(plan, outliers.key, rules.reference_parameters)
     late_tasks = build_late_tasks(plan, outliers, measurement, rules)
     tasks += [*(measurement.tasks if measurement else ()), *late_tasks]
     outliers, check = (outliers, *late_tasks)[-1], None
-    if measurement and measurement.decision_key and list_checked_inputs(plan, rules):
+    if is_fitted and (not measurement or measurement.decision_key) and list_checked_inputs(plan, rules):
         check = PredictionCheck(plan, rules, alignment, measurement, outliers.key)
         tasks += [*check.tasks, *StepSearch(check, outliers).tasks]
         outliers = tasks[-1]
@@ -98,7 +99,7 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
         is_omitted = component.layers and is_omitted_by_all(plan, component.tensor_names)
         if not is_omitted or plan.scored_indices:
             reference_tasks = []
-            if supports_discriminant(plan, component) and measurement:
+            if supports_discriminant(plan, component) and (measurement or check):
                 tasks += fit.build_tasks(candidate_keys) if fit else []
                 reference_tasks = _build_reference_tasks(measurement, check, outlier_key, candidate_keys)
             other_names = list(candidate_keys if reference_tasks else ())
@@ -140,7 +141,7 @@ def _list_model_reads(indices: Sequence[int], component: Component) -> tuple[Ten
 
 
 def _build_reference_tasks(
-    measurement: Measurement,
+    measurement: Measurement | None,
     check: PredictionCheck | None,
     outlier_key: str,
     candidate_keys: Mapping[str, Sequence[str]],
@@ -151,7 +152,7 @@ def _build_reference_tasks(
     candidates = [("unaligned", unaligned, None), ("aligned", aligned, MOVED_KEY)]
     tasks = []
     for order, keys, condition_key in candidates[: 1 + (aligned != unaligned)]:
-        tasks += measurement.build_candidate_tasks(order, keys, condition_key)
+        tasks += measurement.build_candidate_tasks(order, keys, condition_key) if measurement else []
         tasks += check.build_candidate_tasks(order, keys, outlier_key, condition_key) if check else []
     return tasks
 

@@ -3,7 +3,7 @@
 With the means w̄ and b̄ over the active classes, a retired row w becomes w̄ + (w - w̄) / 64, and its bias
 b̄ - 16. Its logit is then about 16 below the mean of the active logits, and so below their maximum. It stays
 in the range of ordinary logits, so a member that still trains on the class has an ordinary loss. Without a
-bias, the row becomes w̄.
+bias, the row becomes w̄, or in a frozen cosine head that of ``classifier/retired_direction.py``.
 
 Tasks never see such a row. They read the restored row in a base model, and in every input that was trained
 from that base, so the row keeps following the features until the class is added again.
@@ -91,11 +91,15 @@ def _average_sums(plan: MergePlan, sum_keys: Sequence[str], context: TaskContext
     }
 
 
-def retire_output_rows(spec: ModelSpec, graph: TaskGraph) -> TaskGraph:
-    """Apply this last: a later change of w̄ would return 64 times as large in each restored row."""
+def retire_output_rows(spec: ModelSpec, graph: TaskGraph, direction_tasks: Sequence[Task]) -> TaskGraph:
+    """Apply this last: a later change of w̄ would return 64 times as large in each restored row.
+
+    A row in the result of ``direction_tasks`` replaces w̄.
+    """
     if not spec.retired_rows:
         return graph
-    tasks, part_keys = dict(graph.tasks), dict(graph.part_keys)
+    tasks, part_keys = {**graph.tasks, **{task.key: task for task in direction_tasks}}, dict(graph.part_keys)
+    direction_keys = [task.key for task in direction_tasks]
 
     def add_tasks(source_key: str) -> str:
         key = f"retirement/{source_key}"
@@ -108,8 +112,8 @@ def retire_output_rows(spec: ModelSpec, graph: TaskGraph) -> TaskGraph:
                 sum_key, partial(_sum_active_rows, spec, rows, source), dependencies=(source,)
             )
         for part_key, source, rows in zip(keys, sources, blocks, strict=True):
-            function = partial(_retire_rows, spec, rows, source, sum_keys)
-            tasks[part_key] = Task(part_key, function, dependencies=(source, *sum_keys))
+            function = partial(_retire_rows, spec, rows, source, sum_keys, direction_keys)
+            tasks[part_key] = Task(part_key, function, dependencies=(source, *sum_keys, *direction_keys))
         if is_split:
             part_keys[key] = keys
         return key
@@ -138,7 +142,12 @@ def _sum_active_rows(spec: ModelSpec, rows: slice, source_key: str, context: Tas
 
 
 def _retire_rows(
-    spec: ModelSpec, rows: slice, source_key: str, sum_keys: Sequence[str], context: TaskContext
+    spec: ModelSpec,
+    rows: slice,
+    source_key: str,
+    sum_keys: Sequence[str],
+    direction_keys: Sequence[str],
+    context: TaskContext,
 ) -> Arrays:
     tensors, retired = dict(context.get_result(source_key)), _find_retired_rows(spec, rows)
     scale = ROW_SCALE if spec.layers_by_name[str(spec.classifier)].bias else 0
@@ -146,6 +155,8 @@ def _retire_rows(
         array = tensors[name] = tensors[name].copy()
         total = sum_rows(np.array([context.get_result(key)[name] for key in sum_keys]))
         mean = total / (spec.class_count - len(spec.retired_rows))
+        for key in direction_keys:
+            mean = context.get_result(key).get(name, mean)
         array[retired] = mean + (
             BIAS_OFFSET if array.ndim == 1 else scale * (array[retired].astype(np.float64) - mean)
         )
@@ -154,7 +165,9 @@ def _retire_rows(
 
 @dataclass(frozen=True)
 class _RestoringReader(ContextView):
-    """``keys`` are those of the class tensors. A restored bias is b̄."""
+    """``keys`` are those of the class tensors. A restored bias is b̄, and with ``keeps_active_rows``
+    a restored row is w̄.
+    """
 
     plan: MergePlan
     keys: tuple[str, ...]
@@ -174,5 +187,6 @@ class _RestoringReader(ContextView):
         classes = select_rows(np.arange(mask.size), rows)
         array, mean = array.copy(), self.get_result(_MEANS_KEY)[f"{base_index}/{key}"]
         retired = self.context.read_tensor(base_index, key, classes[is_retired]).astype(np.float64)
-        array[is_retired] = mean if array.ndim == 1 else mean + (retired - mean) / ROW_SCALE
+        is_mean = array.ndim == 1 or self.keeps_active_rows
+        array[is_retired] = mean if is_mean else mean + (retired - mean) / ROW_SCALE
         return array

@@ -22,6 +22,7 @@ class MergeRules:
     reference_parameters: ReferenceParameters = field(default_factory=ReferenceParameters)
     fit_parameters: FitParameters = field(default_factory=FitParameters)
     keeps_trained_rows: bool = True
+    turns_retired_rows: bool = True
 
     def withhold_buffers(self, inputs: AlignedInputs, names: Sequence[str]) -> AlignedInputs:
         return withhold_rare_buffers(inputs, names)

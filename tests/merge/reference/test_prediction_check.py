@@ -111,10 +111,23 @@ def test_step_is_checked_if_the_reference_is_barely_accepted(score, is_shortened
     assert (merge_round(create_round(nn.Tanh, 8.0)).step < 0.1) == is_shortened
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Small updates omit their reference features.")
 def test_prediction_is_checked_if_members_of_a_large_backbone_upload_no_features(monkeypatch):
     monkeypatch.setattr(reference, "_MAX_SMALL_BACKBONE_COST", 0)
     assert merge_round(create_round(nn.Tanh, 8.0)).accuracy > 0.95
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nodes cannot run a model without a backbone.")
+def test_prediction_is_checked_if_the_spec_has_no_backbone():
+    trained = create_round(nn.Tanh, 8.0)
+    spec = trained.spec.model_copy(update={"backbone": None})
+    assert merge_round(SimpleNamespace(**vars(trained) | {"spec": spec})).accuracy > 0.95
+
+
+def test_large_backbone_without_uploaded_features_keeps_the_step_of_a_correctable_shift(monkeypatch):
+    monkeypatch.setattr(reference, "_MAX_SMALL_BACKBONE_COST", 0)
+    version = merge_round(create_round(nn.Identity, 1.0))
+    assert version.accuracy > 0.95
+    assert version.step > 0.8
 
 
 def test_step_is_not_shortened_if_the_prediction_is_right():

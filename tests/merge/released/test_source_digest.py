@@ -9,7 +9,7 @@ from pathlib import Path
 from fedmerge.merge import released
 
 SOURCE_DIGEST = "cc424aa03203b01b5ecb8582d37e0be011d3cccdd1392bced7b1b0e021795d81"
-ALGORITHM_4_SOURCE_DIGEST = "f4b6eb99babf3b6f9dbd12ff84b64cb32570f2f9635bcb5c3b3aae342dbbafdf"
+ALGORITHM_4_SOURCE_DIGEST = "f04b85d4cf2f028370f305b5ca1432b76441eb4547f04ac8d4e001cd8a275a92"
 
 
 def compute_source_digest(is_algorithm_4=False):

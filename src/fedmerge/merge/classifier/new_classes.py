@@ -58,16 +58,27 @@ def fit_new_rows(
     Two directions are added to the rivals' mean row, in units of the deviation between the rivals' logits:
     a discriminant against the rivals' estimated means, and one against the origin, which needs no estimate.
     The bias gives the class a fraction of its simulated samples within ``new_class_recalls``. It is lower if
-    one rival has most of them, because that is likely a look-alike class.
+    one rival has most of them, because that is likely a look-alike class. It is also limited by the base's
+    confidence on them: among rivals that overlap, a recall far above theirs takes samples from all of them.
+
+    A free bias also leaves ``origin_probe_scale`` times the class's mean to a learned class. The spread
+    of ReLU features shrinks with their norm, so the simulated samples of a class near the origin would
+    otherwise cover every other class with short features.
     """
     whitening, size = classes.whitening, len(classes.center)
     features = multiply_matrices(classes.means[new_classes], whitening.root) + classes.center
-    rivals = find_rivals(
-        features, learned_classes, lambda rows: (base[0][rows], base[1][rows]), parameters.rival_count
-    )
+
+    def search_rivals(points: Array, count: int) -> Array:
+        return find_rivals(points, learned_classes, lambda rows: (base[0][rows], base[1][rows]), count)
+
+    rivals = search_rivals(features, parameters.rival_count)
     noise = multiply_matrices(create_synthetic_batch((_SAMPLE_COUNT, size), 0), whitening.root)
     covariance = multiply_by_transpose(whitening.root)
-    damped_root = invert_damped_factor(covariance, dot_all(whitening.root, whitening.root) / size)
+    damping = parameters.origin_damping * dot_all(whitening.root, whitening.root) / size
+    damped_root = invert_damped_factor(covariance, damping)
+    probes = np.float32(parameters.origin_probe_scale) * features
+    winners = search_rivals(probes, 1)[:, 0] if has_free_bias else rivals[:, 0]
+    probe_logits = dot_rows(base[0][winners], probes) + base[1][winners]
 
     def fit_block(block: slice) -> Array:
         means, columns = features[block], rivals[block].T
@@ -101,11 +112,14 @@ def fit_new_rows(
             directions += (scales[:, None] * direction).astype(np.float32)
 
         low, high = parameters.new_class_recalls
-        ranks = ((high - (high - low) * np.square(shares.max(axis=0))) * _SAMPLE_COUNT).astype(np.int64)
+        target_recalls = np.minimum(
+            high - (high - low) * np.square(shares.max(axis=0)),
+            parameters.max_recall_per_confidence * sum_rows(1 / sum_rows(probabilities)) / _SAMPLE_COUNT,
+        )
 
-        def compute_bias(rows: Array) -> Array:
+        def compute_bias(rows: Array, recalls: Array = target_recalls) -> Array:
             deficits = np.sort(maxima - simulate_logits(rows), axis=0)
-            return np.asarray(deficits[ranks, np.arange(len(rows))])
+            return np.asarray(deficits[(recalls * _SAMPLE_COUNT).astype(np.int64), np.arange(len(rows))])
 
         def absorb_bias(rows: Array) -> Array:
             """A row's component along its class's mean acts as its bias."""
@@ -114,7 +128,10 @@ def fit_new_rows(
             return rows
 
         if has_free_bias:
-            return np.column_stack([weight + directions, compute_bias(weight + directions)])
+            rows = weight + directions
+            max_bias = probe_logits[block] - dot_rows(rows, probes[block])
+            min_bias = compute_bias(rows, np.array(parameters.min_new_class_recall))
+            return np.column_stack([rows, np.maximum(np.minimum(compute_bias(rows), max_bias), min_bias)])
         squared_norms = np.maximum(dot_rows(means, means), dot_all(noise, noise) / _SAMPLE_COUNT)
         rows, factors = absorb_bias(weight + directions), np.ones((len(means), 1), np.float32)
         # Scaling a whole row would also scale the rivals' part, so bisection scales the directions instead.

@@ -54,10 +54,17 @@ class ClassifierParameters:
     max_reliable_share: float = 0.1
     row_map_damping: float = 0.03
     rival_count: int = 8
-    rival_weight: float = 0.45
+    rival_weight: float = 0.3
     origin_weight: float = 0.3
     """The deviations of the two directions in a new class's row, relative to that between its rivals."""
+    origin_damping: float = 3.0
+    """That of the second direction, relative to the mean variance."""
     new_class_recalls: tuple[float, float] = (0.7, 0.9)
+    max_recall_per_confidence: float = 2.2
+    """Limits a new class's recall, relative to the base's mean largest probability on its samples."""
+    origin_probe_scale: float = 0.1
+    min_new_class_recall: float = 0.15
+    """A new class is not predicted at that multiple of its mean, unless its recall would be below this."""
 
     few_class_step_factor: float = 1 / 4
     """Multiplies a step that a coverage below 0.4 has lowered, if the round has fewer classes than features.

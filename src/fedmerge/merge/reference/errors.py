@@ -5,6 +5,8 @@
 
 The prediction assumes that the merged features are the mean of the inputs' features. The *errors* are their
 differences from that mean, which a reference shows even if it is unlike the members' data.
+
+If the updates of a large backbone hold no features, there is no decision, and nodes run every input.
 """
 
 import statistics
@@ -14,7 +16,7 @@ from functools import partial
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
-from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS
+from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, NOISE_VARIANCE_KEY
 from fedmerge.merge.alignment import Alignment
 from fedmerge.merge.averaging.factors import take_columns
 from fedmerge.merge.classifier.prediction import ERRORS_PREFIX
@@ -46,10 +48,16 @@ REJECTION_KEY = "reference/rejection"
 
 
 def list_checked_inputs(plan: MergePlan, rules: MergeRules) -> list[int]:
-    """Return the measured inputs that were trained from the round's base."""
+    """Return the inputs from the round's base whose features are uploaded, or that nodes can run.
+
+    A blinded update of a large backbone lacks the weights that its feature map describes.
+    """
     if not (plan.has_base and rules.reference_parameters.checked_sample_count):
         return []
-    return [index for index in list_measured_inputs(plan) if not plan.inputs[index].age]
+    indices = list_measured_inputs(plan)
+    if not indices and not any(NOISE_VARIANCE_KEY in item.keys for item in plan.inputs):
+        indices = list_measured_inputs(plan, requires_uploaded_features=False)
+    return [index for index in indices if not plan.inputs[index].age]
 
 
 class PredictionCheck:
@@ -60,21 +68,21 @@ class PredictionCheck:
         plan: MergePlan,
         rules: MergeRules,
         alignment: Alignment,
-        measurement: Measurement,
+        measurement: Measurement | None,
         outlier_key: str,
     ) -> None:
         assert plan.spec.backbone is not None
         self.plan, self.rules, self.alignment = plan, rules, alignment
-        self.tensor_names, self._uploaded_key = plan.spec.backbone.tensor_names, get_uploaded_key(plan)
-        parameters, self._measured_passes = rules.reference_parameters, measurement.passes
-        self.passes = ForwardPasses(
-            plan,
-            outlier_key,
-            parameters.checked_sample_count,
-            measurement.file_key,
-            parameters.min_packed_cost,
-        )
+        self.tensor_names, self._measurement = plan.spec.backbone.tensor_names, measurement
+        self._uploaded_key = get_uploaded_key(plan) if measurement else None
         self.indices, self._outlier_key = list_checked_inputs(plan, rules), outlier_key
+        parameters = rules.reference_parameters
+        sample_count = parameters.checked_sample_count
+        if not measurement:
+            affordable_count = parameters.max_input_sample_total // len(self.indices)
+            sample_count = min(sample_count, max(affordable_count, parameters.min_checked_sample_count))
+        file_key = measurement.file_key if measurement else None
+        self.passes = ForwardPasses(plan, outlier_key, sample_count, file_key, parameters.min_packed_cost)
         self._weight = plan.spec.tensors_by_name[plan.spec.class_tensor_names[0]]
         self._groups = get_tensor_groups([self._weight])
         self.alignment_keys = alignment.get_dependencies(self._groups)
@@ -84,9 +92,9 @@ class PredictionCheck:
         }
         passes = self.passes.build_tasks(models, REJECTION_KEY)
         keys = filter(None, (self._uploaded_key, CLASS_STATISTIC_KEYS.means, *COVARIANCE_KEYS))
-        decision_key = str(measurement.decision_key)
+        decision_keys = (str(measurement.decision_key),) if measurement else ()
         self.tasks = [
-            Task(REJECTION_KEY, partial(self._assess_decision, decision_key), dependencies=(decision_key,)),
+            Task(REJECTION_KEY, partial(self._assess_decision, decision_keys), dependencies=decision_keys),
             *passes,
             Task(
                 MOVES_KEY,
@@ -104,7 +112,7 @@ class PredictionCheck:
         step_key: str,
         condition_key: str | None = None,
     ) -> list[Task]:
-        """Like ``Measurement.build_candidate_tasks``, which must have been called for ``order``.
+        """Like ``Measurement.build_candidate_tasks``, which any measurement must have run for ``order``.
 
         The result of ``step_key`` has the final ``step``. A measured candidate needs no second pass.
         """
@@ -122,14 +130,15 @@ class PredictionCheck:
         def measure_candidate(context: TaskContext) -> Arrays:
             if not context.get_result(condition_key):
                 return {}
-            if context.get_result(pass_key):
+            if not self._measurement or context.get_result(pass_key):
                 features = self.passes.read_features(context, name)
             else:
-                features = self._measured_passes.read_features(context, order)[: self.passes.sample_count]
+                features = self._measurement.passes.read_features(context, order)[: self.passes.sample_count]
             errors = compute_errors(context, features, order, float(context.get_result(step_key)["step"]))
             return {} if errors is None else {"errors": errors}
 
-        feature_keys = (*self.passes.task_keys[name], *self._measured_passes.task_keys[order])
+        measured_keys = self._measurement.passes.task_keys[order] if self._measurement else ()
+        feature_keys = (*self.passes.task_keys[name], *measured_keys)
         dependencies = tuple(dict.fromkeys([condition_key, MOVES_KEY, pass_key, step_key, *feature_keys]))
         task = Task(ERRORS_PREFIX + order, measure_candidate, (), dependencies, condition_key=condition_key)
         return [*tasks, task]
@@ -138,10 +147,10 @@ class PredictionCheck:
         """Return the permutations that align the features, in a task that depends on ``alignment_keys``."""
         return [self.alignment.read_permutations(context, index, self._groups) for index in indices]
 
-    def _assess_decision(self, decision_key: str, context: TaskContext) -> Arrays:
+    def _assess_decision(self, decision_keys: Sequence[str], context: TaskContext) -> Arrays:
         """Return an empty result if the regression is reliable, and otherwise whether it ``is_measured``."""
         decision, minimum = (
-            context.get_result(decision_key),
+            context.get_result(decision_keys[0]) if decision_keys else {},
             self.rules.reference_parameters.reliable_explained_variance,
         )
         return (

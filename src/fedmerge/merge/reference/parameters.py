@@ -25,6 +25,9 @@ class ReferenceParameters:
     """With a lower score, the step is checked, although the regression may be used."""
     checked_sample_count: int = 256
     """The number of reference inputs that check a prediction; 0 for no check."""
+    max_input_sample_total: int = 1024
+    min_checked_sample_count: int = 16
+    """If nodes run every input of a large backbone, these limit the samples of all inputs and of each."""
     safe_separation: float = 0.8
     """A full step that retains this part of the base's separation is always taken."""
     safe_error: float = 0.25

@@ -40,7 +40,7 @@ _SECONDS_PER_PRODUCT = 2e-11
 _TASK_SECONDS = 0.1
 
 
-def list_measured_inputs(plan: MergePlan) -> list[int]:
+def list_measured_inputs(plan: MergePlan, requires_uploaded_features: bool = True) -> list[int]:
     """Return the inputs that get a regression; none unless three quarters of the current ones do."""
     backbone = plan.spec.backbone
     if (
@@ -55,7 +55,7 @@ def list_measured_inputs(plan: MergePlan) -> list[int]:
         for index, item in enumerate(plan.inputs)
         if CLASS_STATISTIC_KEYS.means in item.keys and (plan.has_base or not item.age)
     ]
-    uploaded_key = get_uploaded_key(plan)
+    uploaded_key = get_uploaded_key(plan) if requires_uploaded_features else None
     indices = [
         index
         for index in described

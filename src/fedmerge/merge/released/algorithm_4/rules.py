@@ -47,6 +47,7 @@ class Algorithm4Rules(MergeRules):
     reference_parameters: ReferenceParameters = _REFERENCE_PARAMETERS
     fit_parameters: FitParameters = _FIT_PARAMETERS
     keeps_trained_rows: bool = False
+    turns_retired_rows: bool = False
 
     def withhold_buffers(self, inputs: AlignedInputs, names: Sequence[str]) -> AlignedInputs:
         return inputs
