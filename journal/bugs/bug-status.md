@@ -157,6 +157,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [An archive segment named a model before its copy had ended](archive-names-uncopied-objects.md)
 - [A late update without its base undid training](late-update-without-its-base.md)
 - [A new class took the samples of old classes that it did not resemble](new-class-takes-unrelated-samples.md)
+- [A cosine head on a frozen backbone lost up to 26 points for its confidence](cosine-rows-trade-accuracy.md)
 - [A frozen cosine head predicted retired classes](frozen-cosine-head-predicts-retired.md)
 - [Adapters on a large backbone were merged without a check of the features](unchecked-large-backbone.md)
 - [Ordinary faults of the archive's storage stopped it, or went unnoticed](archive-storage-faults.md)

@@ -6,6 +6,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 
+from benchmarks.class_coverage import CoverageFederation
 from benchmarks.heads.models import CosineHead
 from examples.other_tasks import EMBEDDING_WIDTH, TASKS, create_encoder, train_model
 from fedmerge import merge_updates
@@ -124,6 +125,18 @@ def test_unit_that_no_sample_activates_selects_no_retired_class(seed):
     for arrays in task.run_round(task.spec.replace_retired_classes(CATALOG[:4])):
         load_model(task.model, arrays)
         assert task.model[2](torch.eye(128)[:1])[0, :4].max() < 0
+
+
+@pytest.mark.parametrize("head", ["cosine", "arcface"])
+def test_head_on_frozen_features_has_the_accuracy_of_a_linear_one(head):
+    """The head's scale is too small for calibrated logits on these features."""
+
+    def measure_accuracy(name):
+        federation = CoverageFederation("spectrum", name, seed=100)
+        federation.run_round(torch.arange(40))
+        return federation.measure_classes(federation.start.model).mean()
+
+    assert measure_accuracy(head) > measure_accuracy("linear") - 5
 
 
 def test_frozen_head_predicts_no_retired_class_on_a_cluster(create_federation, tmp_path):

@@ -25,7 +25,7 @@ def simulation(request, monkeypatch):
         Whitening(identity, identity), center, means, np.zeros(CLASS_COUNT), MEASURED, subset
     )
     head = means, -np.einsum("cd,cd->c", means, means / 2 + center, dtype=np.float64)
-    samples = anchoring._SimulatedSamples(classes, SAMPLE_COUNT)
+    samples = anchoring.SimulatedSamples(classes, SAMPLE_COUNT)
     return samples, head, samples.compute_logits(head, ALL_CLASSES)
 
 

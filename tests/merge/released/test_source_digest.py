@@ -9,7 +9,7 @@ from pathlib import Path
 from fedmerge.merge import released
 
 SOURCE_DIGEST = "cc424aa03203b01b5ecb8582d37e0be011d3cccdd1392bced7b1b0e021795d81"
-ALGORITHM_4_SOURCE_DIGEST = "f04b85d4cf2f028370f305b5ca1432b76441eb4547f04ac8d4e001cd8a275a92"
+ALGORITHM_4_SOURCE_DIGEST = "1e012d64a757f4439ddfc3896cda5472032ea154d109948356e8bf5c39360dd1"
 
 
 def compute_source_digest(is_algorithm_4=False):

@@ -73,7 +73,7 @@ def fit_row_change(
     return divide_by_damped(moments, multiply_by_transpose(features), damping).astype(np.float32)
 
 
-class _SimulatedSamples:
+class SimulatedSamples:
     """Gaussian samples, whose labels are spread evenly over the anchors among the measured classes."""
 
     def __init__(self, classes: GaussianClasses, sample_count: int) -> None:
@@ -198,7 +198,7 @@ class Anchor:
     def blend_head(self, head: Head, classes: GaussianClasses, parameters: ClassifierParameters) -> None:
         """Replace V in ``head`` by the published head."""
         shared, read_base = classes.subset.shared, cache(self.read_base)
-        simulate = cache(lambda: _SimulatedSamples(classes, parameters.simulated_sample_count))
+        simulate = cache(lambda: SimulatedSamples(classes, parameters.simulated_sample_count))
         blend = _Blend(
             *shared.get_floats(lambda: self._choose_blend(head, read_base(), classes, simulate(), parameters))
         )
@@ -212,7 +212,7 @@ class Anchor:
         head: Head,
         base: Head,
         classes: GaussianClasses,
-        samples: _SimulatedSamples,
+        samples: SimulatedSamples,
         parameters: ClassifierParameters,
     ) -> _Blend:
         """V was fitted to the Gaussians of the ``samples``, so they overstate its accuracy."""
@@ -243,7 +243,7 @@ class Anchor:
         self,
         head: Head,
         classes: GaussianClasses,
-        simulate: Callable[[], _SimulatedSamples],
+        simulate: Callable[[], SimulatedSamples],
         blend: _Blend,
         parameters: ClassifierParameters,
     ) -> None:
@@ -367,7 +367,7 @@ def create_anchors(
     def measure_share() -> float:
         if not is_absent.any():
             return 0.0
-        samples = _SimulatedSamples(classes, parameters.simulated_sample_count)
+        samples = SimulatedSamples(classes, parameters.simulated_sample_count)
         gaps = samples.compute_gaps(read_base(), classes.measured_classes, np.flatnonzero(is_absent))
         return np.count_nonzero(gaps < 0) / gaps.size
 

@@ -391,7 +391,9 @@ def create_tensors(
     if head.has_unit_rows:
         sample = sample_evenly(stored_weight, parameters.large_sample_size)
         norm = shared.get_float(lambda: np.median(compute_row_norms(sample)))
-        weight = fit_unit_rows(weight, bias, classes, inputs.plan.spec.retired_rows, parameters)
+        is_frozen = inputs.plan.has_base and not inputs.has_trained_backbone
+        max_loss = parameters.max_frozen_turning_loss if is_frozen else 1.0
+        weight = fit_unit_rows(weight, bias, classes, inputs.plan.spec.retired_rows, max_loss, parameters)
         if anchor:
             anchor.blend_head((weight, np.zeros(len(weight))), classes, parameters)
         weight = normalize_rows(weight, norm)

@@ -112,10 +112,11 @@ def fit_new_rows(
             directions += (scales[:, None] * direction).astype(np.float32)
 
         low, high = parameters.new_class_recalls
-        target_recalls = np.minimum(
-            high - (high - low) * np.square(shares.max(axis=0)),
-            parameters.max_recall_per_confidence * sum_rows(1 / sum_rows(probabilities)) / _SAMPLE_COUNT,
+        confidences = sum_rows(1 / sum_rows(probabilities)) / _SAMPLE_COUNT
+        max_recalls = np.maximum(
+            parameters.max_recall_per_confidence * confidences, has_unit_rows * parameters.min_unit_row_recall
         )
+        target_recalls = np.minimum(high - (high - low) * np.square(shares.max(axis=0)), max_recalls)
 
         def compute_bias(rows: Array, recalls: Array = target_recalls) -> Array:
             deficits = np.sort(maxima - simulate_logits(rows), axis=0)

@@ -62,6 +62,8 @@ class ClassifierParameters:
     new_class_recalls: tuple[float, float] = (0.7, 0.9)
     max_recall_per_confidence: float = 2.2
     """Limits a new class's recall, relative to the base's mean largest probability on its samples."""
+    min_unit_row_recall: float = 0.65
+    """The least value of that limit in a cosine head, whose scale can bound its confidence."""
     origin_probe_scale: float = 0.1
     min_new_class_recall: float = 0.15
     """A new class is not predicted at that multiple of its mean, unless its recall would be below this."""
@@ -92,6 +94,11 @@ class ClassifierParameters:
     features' norm."""
     max_row_excess: float = 16.0
     """Beside any member that does not scale its logits, rows exceed their limit by at most this factor."""
+
+    max_frozen_turning_loss: float = 0.02
+    """The simulated accuracy that a cosine head on a frozen backbone may lose for its confidence. A trained
+    backbone has no limit, because it learns faster against confident logits."""
+    turning_sample_count: int = 1024
 
     small_sample_size: int = 128
     """The number of classes in a member's scatter, in the offsets' basis and in a margin."""

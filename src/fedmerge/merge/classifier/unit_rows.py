@@ -2,17 +2,18 @@
 
 The head's scale bounds the logits. A discriminant spends most of a row's norm on distant classes, so the rows
 are turned toward the directions in which neighbours differ until they reach the calibrated confidence, or
-their margin falls. journal/design/classifier-heads.md compares the alternatives.
+their margin or their accuracy falls. journal/design/classifier-heads.md compares the alternatives.
 """
 
 import math
 from collections.abc import Sequence
-from functools import partial
+from functools import cache, partial
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.head_rows import compute_row_norms, equalize_row_norms, normalize_rows
+from fedmerge.merge.classifier.anchoring import SimulatedSamples
 from fedmerge.merge.classifier.discriminant import absorb_bias
 from fedmerge.merge.classifier.gaussians import MIN_RELATIVE_VARIANCE, GaussianClasses
 from fedmerge.merge.classifier.margins import NeighborPairs
@@ -40,9 +41,13 @@ def fit_unit_rows(
     bias: Array,
     classes: GaussianClasses,
     retired_classes: Sequence[int],
+    max_accuracy_loss: float,
     parameters: ClassifierParameters,
 ) -> Array:
-    """Return float32 unit rows (C, D) for the calibrated discriminant with ``weight`` and ``bias``."""
+    """Return float32 unit rows (C, D) for the calibrated discriminant with ``weight`` and ``bias``.
+
+    Turning the rows may lower their accuracy on simulated samples by ``max_accuracy_loss``; 1 for no limit.
+    """
     sample = classes.subset.select_sample(classes.measured_classes, parameters.large_sample_size)
     shared = classes.subset.shared
     offsets = multiply_matrices(classes.means, classes.whitening.root)
@@ -54,6 +59,17 @@ def fit_unit_rows(
     rows, scale = weight.copy(), 1.0
     absorb_bias(rows, bias, classes, parameters)
     norm, relative_margin = _center_rows(rows, sample, shared), 0.0
+    simulate = cache(lambda: SimulatedSamples(classes, parameters.turning_sample_count))
+
+    def measure_accuracy(matrix: Array) -> float:
+        recognized = simulate().find_recognized((matrix, np.zeros(len(matrix))), classes.measured_classes)
+        return recognized.size / parameters.turning_sample_count
+
+    unturned_accuracy = cache(partial(measure_accuracy, rows))
+
+    def measure_loss(matrix: Array) -> float:
+        return unturned_accuracy() - measure_accuracy(matrix)
+
     for between_weight in _BETWEEN_CLASS_WEIGHTS:
         if scale * norm <= _MAX_NORM:
             break
@@ -68,6 +84,8 @@ def fit_unit_rows(
         margin, turned_norm = pairs.measure_margin(turned), _center_rows(turned, sample, shared)
         # Once the part of the rows outside the span of the means dominates, unit rows lose their margin.
         if margin.deviation * margin.separation < relative_margin * turned_norm:
+            break
+        if max_accuracy_loss < 1 and shared.get_float(partial(measure_loss, turned)) > max_accuracy_loss:
             break
         rows, norm, scale = turned, turned_norm, deviation / (margin.deviation or 1.0)
         relative_margin = margin.deviation * margin.separation / norm

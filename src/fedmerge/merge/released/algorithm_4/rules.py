@@ -29,6 +29,7 @@ _CLASSIFIER_PARAMETERS = ClassifierParameters(
     measure_coverage=measure_coverage,
     searches_rivals=False,
     few_class_step_factor=1.0,
+    max_frozen_turning_loss=1.0,
     scores_stored_rows=False,
     pools_during_reference_pass=False,
 )
