@@ -49,8 +49,8 @@
 | Late statistics lower a version below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_the_only_member_with_several_classes_is_late` |
 | Predicted features are unchecked without a backbone | `tests/merge/reference/test_prediction_check.py::test_prediction_is_checked_if_the_spec_has_no_backbone` |
 | An accurate transformer improves slowly | No test. It needs a pretrained model, which CI does not have. |
-| A ResNet's first unfrozen version loses accuracy | No test. It needs a pretrained model, which CI does not have. |
-| Only late inputs cost accuracy | No test. No quick case with a wide margin is known. |
+| A ResNet's first unfrozen version loses accuracy | `tests/known_issues/test_partial_training.py::test_unfreezing_a_trained_network_on_few_classes_per_member_keeps_its_accuracy` |
+| Only late inputs cost accuracy | `tests/known_issues/test_partial_training.py::test_round_of_only_late_inputs_keeps_the_accuracy_of_a_batch_norm_network` |
 
 ### Classes that a round does not train
 
@@ -61,6 +61,7 @@
 | A trained backbone forgets absent classes | `tests/torch/test_partial_rounds.py::test_ten_rounds_of_a_trained_backbone_keep_the_absent_classes_of_a_cosine_head` |
 | Absent look-alikes at the centre of the features lose their predictions | `tests/merge/classifier/test_placeholders.py::test_absent_look_alikes_at_the_center_of_the_features_keep_their_accuracy` |
 | An absent member's classes lose over 5 points | `tests/properties/test_absent_members.py::test_exclusive_classes_lose_at_most_five_points_on_average_in_three_absences` |
+| Unstocked classes of a trained initial model shorten every step | `tests/known_issues/test_partial_training.py::test_members_that_stock_a_third_of_a_trained_initial_model_get_a_quarter_of_their_change` |
 | With a bias, a restored class's first training is discarded | `tests/known_issues/test_averaged_heads.py::test_training_of_a_restored_class_enters_its_first_version` |
 | A cosine head predicts a retired class for an unknown input | No test. Every unit row is the best one for some features, but no input of the tests has those. |
 | An averaged head loses an absent member's classes | `tests/known_issues/test_averaged_heads.py::test_exclusive_classes_under_a_batch_norm_of_the_logits_lose_at_most_five_points_in_an_absence` |

@@ -150,4 +150,6 @@ Rows of 4 or 2 times the limit, instead of 16, did not help seed 91283 in round 
 The last column has not improved on new seeds, although [its repaired causes](auditable-objective.md#j-preferred-the-unaligned-order-for-wrong-reasons) were real: it was 15 of 800 before.
 Of those 15 rounds, six start from tiny weights, four from independent ones, and five, which I did not examine, from a default initialisation.
 
+Weighting an input's covariance by its number of classes, up to 4 or 16, changed 75 rounds with members of at most three classes by 0.1 points on average, and did not help seed 135107.
+
 Seed 135107 stays open. Its only member with several classes is late, and the mapped statistics give 50 on a backbone that allows 73. Seed 91283 no longer has a rejection, but falls from 66 to 31 in round 4.
