@@ -100,6 +100,8 @@ def main() -> None:
     spec, catalog = create_spec(options), None
     if options.reference and not has_large_backbone(spec):
         raise SystemExit("--reference needs a spec with a large backbone, such as that of --model vit-b-16.")
+    if not options.reference and has_large_backbone(spec):  # The nodes would run every input instead.
+        spec = spec.model_copy(update={"backbone": None})
     if class_count := options.named_classes:
         spec = spec.resize_classifier(class_count)
         changed_count = round(options.changed_fraction * class_count)
