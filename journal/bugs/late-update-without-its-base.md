@@ -7,7 +7,7 @@
 **Cause.** The merge read the input as θ + (w - θ) / (1 + a)², a rule for independent starts. For any other input, w - θ contains the newer rounds' change with a negative sign.
 
 **Fix.** `merge/outliers/missing_bases.py` gives such an input the weight factor 2⁻²⁰, and its member gets the discount with a message. If no input has a larger factor, the step is 2⁻¹⁰.
-The request shows whether a version had a model, except for version 0 of a local merge. There the stored order's cosine with θ decides, which also covers members that share
+The request shows whether a version had a model, except for version 0 of a local merge. There an aligned cosine with θ above 0.9 decides, which also covers members that share
 pretrained weights without an initial model. An input whose averaged matrices equal the base's undoes nothing, and keeps its weight.
 
 A rejection would reopen a round that has its quorum.

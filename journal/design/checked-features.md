@@ -75,4 +75,6 @@ Unless the reference scores 0.5, nodes read the backbone's inputs once more, and
 ## Still open
 
 - After a shortened step, the backbone learns slowly. No run of the whole DINOv2 on Fashion-MNIST has improved on its base; with the full step, its backbone itself got worse.
+- A reference file can lower that round's accuracy. On `dinov2`, seed 0, 2,048 of the members' kind of images scored 0.99, so nothing was checked, and the full step gave 79.6 after a base of 82.8.
+  The same updates without the file got the step 1/64, and 83.0. Whether full steps win in later rounds was not measured.
 - A ResNet with 384 images per member passes the check and falls from 83.4 to 74.2, so reviews may withdraw that version. Its error comes from the members' maps of classes that they do not stock.

@@ -51,7 +51,7 @@ def merge_without_old_base(members, late_count, base, old_version):
 def test_late_independent_start_counts_with_a_quarter_of_its_distance(importance):
     members, base = create_round(SPEC, importance)
     members[0]["weight/variance"] = base["variance"]
-    # The cosine with the base is below 0.5, and the orthogonal part favours no other unit order.
+    # The cosine with the base is 0.45, and the orthogonal part favours no other unit order.
     rows = base["weight"].reshape(len(base["weight"]), -1)
     orthogonal = np.linalg.svd(rows).Vh[-len(rows) :] * np.linalg.norm(rows, axis=1, keepdims=True)
     members[0]["weight/weight"] = (0.3 * rows + 0.6 * orthogonal).reshape(base["weight"].shape)

@@ -22,7 +22,8 @@ from fedmerge.merge.outliers.faults import Fault
 MISSING_BASE_FACTOR = 2.0**-20
 _DISCOUNTED_ROUND_STEP = 2.0**-10
 _SQUARES_KEY = "missing_base_squares"
-_MIN_RELATED_COSINE = 0.5
+_MIN_RELATED_COSINE = 0.9
+"""Alignment raises the cosine of an independent start, above all in a narrow network."""
 
 
 def _find_missing_bases(plan: MergePlan) -> Array:
@@ -32,13 +33,13 @@ def _find_missing_bases(plan: MergePlan) -> Array:
 def compare_with_round_base(inputs: AlignedInputs, component: Component) -> Arrays:
     """Return the squared norms (L, K, 4) of ``distances.py`` for each averaged matrix, against θ.
 
-    They use the stored unit order. The result is empty unless an input lacks its base.
+    They use the nearer unit order. The result is empty unless an input lacks its base.
     """
     plan = inputs.plan
     if not _find_missing_bases(plan).any():
         return {}
     summaries = tuple(replace(item, base_index=BASE_INDEX) for item in plan.inputs)
-    inputs = replace(inputs, plan=replace(plan, inputs=summaries), permutations=[{}] * len(summaries))
+    inputs = replace(inputs, plan=replace(plan, inputs=summaries))
     squares = [
         tensor.element_count * np.square(measure_in_nearer_order(inputs, [tensor.name]))
         for layer in component.layers
