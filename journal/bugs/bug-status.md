@@ -17,20 +17,14 @@
 
 | Bug | Test |
 | --- | --- |
-| Offloaded files have one copy | `tests/known_issues/test_lost_data.py::test_offloaded_version_survives_the_damage_of_one_file` |
-| History pages are outside the metadata | `tests/known_issues/test_lost_data.py::test_backup_of_the_metadata_restores_the_reports_of_old_versions` |
-| A very large catalog change is outside the metadata | `tests/node/test_spec_store.py::test_catalog_that_outgrows_the_metadata_limit_needs_no_object` |
+| Offloaded inputs have one copy | `tests/known_issues/test_lost_data.py::test_offloaded_input_survives_the_damage_of_one_file` |
 
 ### Recovery without proof of the latest state
 
 | Bug | Test |
 | --- | --- |
-| Outdated disk images look current | `tests/recovery/test_diverged_sources.py::test_logs_from_outdated_disk_images_prove_nothing_without_an_archive` |
-| A restore does not wait for a slow voter | `tests/recovery/test_diverged_sources.py::test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored` |
-| Version numbers recur without logs | `tests/known_issues/test_outdated_state.py::test_version_numbers_increase_after_two_restores_of_one_backup_without_logs` |
-| A restore that loses every version stops members | `tests/torch/test_member_lifecycle.py::test_loop_outlasts_a_restore_that_loses_every_version` |
-| Evidence calls a cancelled upload lost | `tests/known_issues/test_lost_data.py::test_evidence_does_not_call_a_cancelled_upload_lost_after_a_restore` |
-| A rejection without digests excuses any receipt | `tests/known_issues/test_outdated_state.py::test_rejection_without_digests_excuses_no_other_receipt` |
+| Outdated images of whole machines look current | `tests/recovery/test_diverged_sources.py::test_logs_from_outdated_images_of_whole_machines_prove_nothing` |
+| A restore waits only two minutes for a voter | `tests/recovery/test_diverged_sources.py::test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored` |
 
 ### The objective depends on the merge's own output
 
@@ -125,6 +119,9 @@
 | --- | --- |
 | After the loss of all disks, the [archive](../../docs/operator/archive.md#restore-from-it) lacks the changes within its lag. | The archive is asynchronous. |
 | A [recovery](../../docs/operator/recovery.md#after-metadata-was-lost) that lacks two commit logs loses the changes that only they have, suspends all tokens, and can miscount the week's rounds. | A commit is in two logs. |
+| If every disk and `FILE.restores` are lost, and the clock is behind that of an earlier restore, [version numbers](../../docs/operator/recovery.md#after-metadata-was-lost) can recur. | Nothing that survives has the earlier numbers. |
+| Before a federation's first version, [evidence](../../docs/operator/evidence.md#the-report) reports the uploads of a round that was cancelled before a restore as `lost`. | Without a model, the restore publishes no manifest that could name its round. |
+| [Evidence](../../docs/operator/evidence.md#the-report) cannot tell which of a member's accepted uploads in one round a release before 0314fa8 rejected. | Those releases recorded no digest. |
 | A [restore](../../docs/operator/recovery.md#diverged-sources) on machines that kept the commit logs of a trial restore from the same backup continues that trial. Delete `commit-log/` after a trial. | The sources equal those of a real second restore. |
 | A damaged metadata segment ends a restore from the [archive](../../docs/operator/archive.md#restore-from-it) there, and a spec above 1 MiB is lost with the chunks, like a model. | Both are reported; only the snapshot has two files. |
 | A cluster with two replicas loses uploads with two hosts, unless they share a [zone](../../docs/operator/zones.md). | No copy remains. |
@@ -163,6 +160,16 @@ Each file names its tests. A case that remains is among the open bugs.
 - [Adapters on a large backbone were merged without a check of the features](unchecked-large-backbone.md)
 - [Ordinary faults of the archive's storage stopped it, or went unnoticed](archive-storage-faults.md)
 - [Files that only the archive has were misreported or unreadable](archived-files-misreported.md)
+- [A restore onto older disks deleted their only models](restore-deletes-removed-models.md)
+- [Reverted commit logs proved a complete recovery, and version numbers recurred without logs](outdated-logs-look-current.md)
+- [A restore did not wait for a voter with later changes](restore-omits-slow-voter.md)
+- [Backups lacked the history pages, and the commit logs a very large catalog change](backup-lacks-history-pages.md)
+- [A restore that lost every version stopped the members](restore-without-versions-stops-members.md)
+- [Evidence called a cancelled upload lost, and excused a dropped one](evidence-misjudges-receipts.md)
+- [One damaged file of the archive lost an offloaded version](offloaded-model-has-one-copy.md)
+- [One lost chunk made a restore from the archive lose every version, and lost files were deployed](archive-drops-partly-lost-objects.md)
+- [A backup's hold could stall a publication](hold-keeps-expired-version-file.md)
+- [A restore counted on a lost machine's chunks, and did not declare lost history pages](restore-misses-losses.md)
 - [Attachments could publish other systems' secrets](attachments-with-foreign-secrets.md)
 - [Blinding missed columns, buffers and later lost merges, and tripled the update](blinding-missed-repetitions.md)
 - [A blinded update was merged again without its noise](blinded-update-merged-twice.md)
@@ -254,7 +261,6 @@ The tests from here on pass. "Partly fixed" means that a case remained, which is
 | K5 | The memory estimate was too low | Fixed | `tests/node/test_merge_memory.py::test_update_is_refused_if_factors_of_its_rank_would_exceed_the_memory`<br>`tests/test_system.py::test_memory_high_counts_as_a_limit`<br>`tests/node/test_merge_memory.py::test_creation_is_refused_if_the_nodes_of_one_machine_together_exceed_its_memory` | [k5-memory-estimate](k5-memory-estimate.md), [nodes-share-machine-memory](nodes-share-machine-memory.md) | |
 | K6 | A node paused in a SQLite commit blocks all writes | A limit | `tests/metadata/test_paused_writer.py::test_process_that_is_paused_in_a_commit_delays_only_writes` | None | Only its holder releases SQLite's write lock. A separate writer process could be paused just the same. etcd avoids the problem. |
 | K7 | Unbounded metadata; simultaneous defragmentation | Fixed | `tests/cluster/test_etcd_quota.py::test_voter_that_is_slow_to_answer_still_counts_as_defragmenting`<br>`tests/metadata/test_growth.py::test_only_the_current_spec_is_stored_whole` | [k7-metadata-growth](k7-metadata-growth.md) | Manifests, receipts, tombstones, reports and the audit log stay. |
-| [A restore onto older disks deleted their only models](restore-deletes-removed-models.md) | `tests/recovery/test_lost_files.py::test_restore_onto_older_disks_keeps_the_models_that_retention_has_removed_since` |
 | K8 | `finish_round` read streams without a limit | Fixed | `tests/torch/test_member_streams.py::test_endless_stream_counts_the_samples_that_were_trained_on`<br>`tests/torch/test_member_streams.py::test_sorted_stream_is_covered_by_reads_that_do_not_depend_on_its_length` | [k8-endless-stream](k8-endless-stream.md) | |
 | K9 | Raw exceptions and late refusals | Fixed | `tests/torch/test_optimizer_wrappers.py::test_optimizer_with_copies_of_the_weights_keeps_the_whole_correction`<br>`tests/torch/test_member_stacks.py::test_trainer_with_bf16_and_lora_resumes_and_saves_the_catalog`<br>`tests/cli/test_user_files.py::test_an_initial_model_may_be_a_checkpoint_directory`<br>`tests/formats/test_class_list.py::test_oversized_file_is_refused_before_it_is_decoded` | [k9-raw-exceptions](k9-raw-exceptions.md) | |
 | K10 | A resumed round had a wrong correction or base | Fixed | `tests/torch/test_member_checkpoints.py::test_restarts_give_the_uninterrupted_update_and_correction`<br>`tests/torch/test_member_checkpoints.py::test_unfinished_round_keeps_its_base_until_a_restart` | [k10-resumed-round](k10-resumed-round.md) | The rounding of 16-bit parameters is a [separate bug](bfloat16-resumption.md). |

@@ -31,7 +31,8 @@ All nodes follow within 0.25 s, so a recovery without that proof has usually los
 Three things make a log look complete when it is not:
 
 - SQLite drops the commits after damage in its write-ahead log without an error. The file `end` records the last append.
-- A copy can be old. The header has the ctime of the file `origin`. A block-level snapshot remains undetectable.
+- A copy can be old. The header has the ctime of the file `origin`. A block-level snapshot shows only against
+  [a later data directory](../bugs/outdated-logs-look-current.md).
 - A log can belong to a history that a recovery abandoned, with higher revisions. Each recovery starts a higher epoch.
 
 ## Cost

@@ -233,3 +233,24 @@ def test_archive_moves_only_to_a_copy_with_every_offloaded_chunk(directory_url, 
     # The coordinator can have written the descriptor's chunk again, from its cache.
     shutil.copytree(tmp_path / "absent", copy / offloaded_paths[0], dirs_exist_ok=True)
     wait_until(lambda: not list_alert_messages(cluster, "data_unavailable"), "the repair")
+
+
+def test_verify_rewrites_either_copy_of_an_offloaded_model(directory_url, start_cluster, tmp_path):
+    cluster, directory = start_cluster(node_count=2), tmp_path / "off site"
+    federation = start_federation(cluster, tmp_path, max_rounds_per_week=100)
+    run_archive_command(cluster, "configure", directory_url)
+    versions = [federation.run_round() for _ in range(8)][:3]
+    change_retention(federation, 1, 5)
+    wait_for_object_count(cluster, 7)
+    first, second, third = directory.glob("objects/*/0.copy")
+    first.with_name("0").unlink()
+    second.write_bytes(b"damaged")
+    third.unlink()  # As after the offloading by an earlier release.
+    cluster.restart(*cluster.nodes)  # Empties the caches.
+
+    assert_command_fails("archive_corrupt", "", *create_arguments(cluster, "verify"))
+    assert run_archive_command(cluster, "verify")["verified_object_count"] == 24
+    for path in (first, second.with_name("0"), third.with_name("0")):
+        path.unlink()
+    cluster.restart(*cluster.nodes)
+    assert download_digests(federation, versions, tmp_path / "state") == [v.model_digest for v in versions]

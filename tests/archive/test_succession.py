@@ -64,7 +64,7 @@ def test_complete_recovery_resumes_archiving_only_if_it_continues_the_archive(
     assert restore_backup(cluster)["is_complete"]
     wait_until_archived(cluster)
 
-    with revert_commit_logs(cluster, tmp_path):
+    with revert_commit_logs(cluster, tmp_path, includes_marks=True):
         federation.run_round()
         wait_until_archived(cluster)
     backend, directory = open_backend(cluster, directory_url), tmp_path / "off site"

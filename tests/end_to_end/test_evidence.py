@@ -14,6 +14,7 @@ from fedmerge import Client, IntegrityError, InvalidInputError, UploadRejectedEr
 from fedmerge.client.evidence import write_evidence
 from fedmerge.cluster import certificates
 from fedmerge.formats.evidence import compare_statements
+from fedmerge.formats.manifest import ManifestRejection
 from fedmerge.formats.signatures import Signer, Verifier
 from fedmerge.formats.statements import Evidence
 from fedmerge.protocol.messages import ErrorDetail
@@ -244,7 +245,11 @@ def test_only_a_rejection_of_the_same_upload_excuses_a_receipt(shared_cluster, t
     earlier = statement.model_copy(update={"rejected_receipts": ()})  # Earlier releases list no digests.
     for statements in ([statement], [statement, earlier], [earlier, statement]):
         assert list_dropped_digests(*statements, inputs=()) == {trained.receipts[0].digest, included.digest}
-    assert list_dropped_digests(earlier, inputs=()) == set()
+    # Only member-03 has a rejection of an accepted upload, unless the list of member-00 can be truncated.
+    assert list_dropped_digests(earlier, inputs=()) == {trained.receipts[0].digest}
+    refusals = tuple(ManifestRejection(member="member-00", code=f"code_{index}") for index in range(7))
+    rejections = (*statement.manifest.rejected_uploads, *refusals)
+    assert list_dropped_digests(earlier, inputs=(), rejected_uploads=rejections) == set()
 
 
 def test_huge_file_in_an_evidence_directory_is_not_read(create_federation, tmp_path, caplog):

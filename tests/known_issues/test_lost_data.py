@@ -7,15 +7,21 @@ from fedmerge import merge_updates, verify_evidence
 from fedmerge.errors import FedmergeError
 from fedmerge.merge.api import OldBase
 from tests.api.federation import Federation
-from tests.archive.support import destroy_all_disks, run_archive_command, wait_until_archived
+from tests.archive.support import (
+    create_arguments,
+    destroy_all_disks,
+    run_archive_command,
+    wait_until_archived,
+)
 from tests.end_to_end.test_deletion import list_stored_ids
 from tests.end_to_end.test_evidence import export_evidence
 from tests.end_to_end.test_history_pages import ROUND_COUNT, run_reviewed_rounds, wait_for_page
 from tests.known_issues.support import PromiseViolationError, check_promise
 from tests.support import recovery
+from tests.support.commands import assert_command_fails
 from tests.support.federations import start_federation
 from tests.support.restores import restore_backup, run_cluster_command
-from tests.support.waiting import wait_until
+from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 from tests.torch.test_member import Alliance, create_batches, train_model
 
 
@@ -23,14 +29,18 @@ def invert_bytes(path):
     path.write_bytes(bytes(byte ^ 255 for byte in path.read_bytes()))
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Only chunks hold the history pages.")
-def test_backup_of_the_metadata_restores_the_reports_of_old_versions(start_cluster, tmp_path):
-    cluster = start_cluster(node_count=2)
+@pytest.mark.parametrize("metadata", ["sqlite", "etcd"])
+def test_backup_of_the_metadata_restores_the_reports_of_old_versions(start_cluster, tmp_path, metadata):
+    cluster = start_cluster(node_count=3 if metadata == "etcd" else 2, metadata=metadata)
     federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=100)
     run_reviewed_rounds(federation, ROUND_COUNT)
     federation.operator.change_retention(keep_inputs=1, keep_versions=5)
     wait_for_page(cluster)
     assert len(federation.operator.list_evaluations()) == ROUND_COUNT
+    if metadata == "etcd":  # The command then reads the pages from the other nodes.
+        cluster.kill("node-1")
+        for path in cluster.nodes["node-1"].config.data_directory.glob("chunks/chunks/*"):
+            path.unlink()
     run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     destroy_all_disks(cluster)
     restore_backup(cluster, tmp_path / "backup")
@@ -38,7 +48,6 @@ def test_backup_of_the_metadata_restores_the_reports_of_old_versions(start_clust
     check_promise(count == ROUND_COUNT, f"{count} of {ROUND_COUNT} versions still have their reports.")
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="An offloaded file has one copy.")
 def test_offloaded_version_survives_the_damage_of_one_file(start_cluster, tmp_path):
     cluster, directory = start_cluster(node_count=2), tmp_path / "archive"
     federation = Federation(cluster, tmp_path)
@@ -59,6 +68,23 @@ def test_offloaded_version_survives_the_damage_of_one_file(start_cluster, tmp_pa
 
     response = wait_until(request_model, "a read of the archive")
     check_promise(response.status == 200, f"Version 1 cannot be downloaded: {response.data}")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="An offloaded input has one copy.")
+def test_offloaded_input_survives_the_damage_of_one_file(start_cluster, tmp_path):
+    cluster, directory = start_cluster(node_count=2), tmp_path / "archive"
+    federation = start_federation(cluster, tmp_path, 1)
+    run_archive_command(cluster, "configure", directory.as_uri())
+    receipt = federation.clients["member-00"].upload(federation.create_update(0))
+    federation.operator.wait_for_newer_version(None, DEFAULT_TIMEOUT_SECONDS)
+    federation.run_round()
+    federation.operator.change_retention(keep_inputs=1)
+    wait_until(lambda: receipt.upload_id not in list_stored_ids(cluster), "the offloading of the input")
+    invert_bytes(directory / "objects" / receipt.upload_id / "0")
+    cluster.restart(*cluster.nodes)  # Empties the caches.
+    assert_command_fails("archive_corrupt", "", *create_arguments(cluster, "verify"))
+    count = run_archive_command(cluster, "status")["offloaded_object_count"]
+    check_promise(count == 1, "`verify` could not write the damaged file again.")
 
 
 def test_late_update_whose_base_is_unreadable_is_rejected_or_undoes_no_round():
@@ -96,7 +122,6 @@ def test_checkpoint_that_is_loaded_before_start_round_is_not_overwritten_silentl
     check_promise(is_kept or caplog.records or recwarn.list, "start_round overwrote the checkpoint silently.")
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="No statement signs a cancellation.")
 def test_evidence_does_not_call_a_cancelled_upload_lost_after_a_restore(start_cluster, tmp_path):
     cluster, url = start_cluster(node_count=2), (tmp_path / "archive").as_uri()
     federation = start_federation(cluster, tmp_path, 3, max_rounds_per_week=100)

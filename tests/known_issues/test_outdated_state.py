@@ -11,7 +11,6 @@ from tests.support.federations import start_federation
 from tests.support.restores import delete_commit_logs, restore_backup, run_cluster_command
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Only the clock bounds the numbers.")
 def test_version_numbers_increase_after_two_restores_of_one_backup_without_logs(start_cluster, tmp_path):
     cluster, path = start_cluster(node_count=2), tmp_path / "backup"
     federation = start_federation(cluster, tmp_path, 3)
@@ -29,9 +28,6 @@ def test_version_numbers_increase_after_two_restores_of_one_backup_without_logs(
             raise PromiseViolationError(error.message) from error
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="An earlier release's rejection names no update."
-)
 def test_rejection_without_digests_excuses_no_other_receipt(create_federation, tmp_path):
     federation = create_federation(1)
     client = federation.clients["member-00"]

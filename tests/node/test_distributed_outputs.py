@@ -20,6 +20,9 @@ from fedmerge.node.executor import channel, coordinator, messages, outputs, resu
 from fedmerge.node.executor.output_chunks import OutputChunks
 from fedmerge.node.executor.remote_arrays import has_remote_arrays
 from fedmerge.node.executor.worker import Worker
+from fedmerge.storage.collection import delete_uncommitted_object
+from fedmerge.storage.holds import create_hold
+from fedmerge.storage.object_index import UNCOMMITTED_PREFIX, build_commit
 from fedmerge.storage.version_files import VersionFileWriter
 from tests.node import test_executor_equivalence as equivalence
 from tests.node.test_executor_equivalence import JOB, ExecutorCluster
@@ -204,6 +207,18 @@ async def test_arrays_are_returned_if_the_storage_keeps_failing(cluster, monkeyp
     result, files = await cluster.executors["node0"].run_merge(JOB, store_files=True)
     expected = create_merge_result(graph, await asyncio.to_thread(run_task_graph, graph, None, 1))
     assert (files, equivalence.list_digests(result)) == (None, equivalence.list_digests(expected))
+
+
+async def test_expired_file_is_not_confirmed_although_a_hold_keeps_its_replicas(cluster):
+    storage = cluster.get_storage("node0")
+    stored, store = await storage.store_bytes(b"model"), storage._metadata
+    await create_hold(store, "backup", 3600, is_enforced=True)
+    await delete_uncommitted_object(store, UNCOMMITTED_PREFIX + stored.object_id)
+    assert await store.commit(*build_commit(stored)) is None
+    with pytest.raises(ConflictError) as error:
+        await storage.confirm_file(stored)
+    assert error.value.code == "chunks_missing"  # The coordinator then merges and stores again.
+    assert await store.commit(*build_commit(await storage.store_bytes(b"model")))
 
 
 async def test_repeated_publication_confirms_the_stored_replicas(cluster):

@@ -5,6 +5,8 @@ from dataclasses import replace
 
 import pytest
 
+from fedmerge.cluster.etcd import creation
+from fedmerge.cluster.recovery import restore
 from fedmerge.metadata.backup_file import decode_backup, encode_backup
 from tests.archive.support import destroy_all_disks, run_archive_command, wait_until_archived
 from tests.end_to_end.test_deletion import list_keys
@@ -19,6 +21,7 @@ from tests.support.restores import (
     restore_backup,
     revert_commit_logs,
     run_cluster_command,
+    start_for_recovery,
     start_metadata_only,
     wait_until_logged,
 )
@@ -113,7 +116,6 @@ def test_log_proves_nothing_after_its_node_has_run_a_release_without_a_log(start
     assert_refused(federation.clients["member-00"], code="token_suspended")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing on an image of a disk shows its age.")
 def test_logs_from_outdated_disk_images_prove_nothing_without_an_archive(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     federation = start_federation(cluster, tmp_path, 3)
@@ -121,6 +123,40 @@ def test_logs_from_outdated_disk_images_prove_nothing_without_an_archive(start_c
         federation.operator.rotate_token("member-00", tmp_path / "new")
     delete_metadata(cluster)
     assert not run_cluster_command(cluster, "restore")["is_complete"]
+    cluster.restart(*cluster.nodes)
+    wait_until_logged(cluster, "tokens_suspended")
+    assert_refused(federation.clients["member-00"], code="token_suspended")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Nothing on an image of a machine shows its age."
+)
+def test_logs_from_outdated_images_of_whole_machines_prove_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3)
+    with revert_commit_logs(cluster, tmp_path, includes_marks=True):
+        federation.operator.rotate_token("member-00", tmp_path / "new")
+    delete_metadata(cluster)
+    assert not run_cluster_command(cluster, "restore")["is_complete"]
+
+
+def test_restore_waits_for_a_voter_whose_log_can_have_later_changes(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(metadata="etcd")
+    federation = start_federation(cluster, tmp_path, 3)
+    wait_until_logged(cluster, federation.name)
+    cluster.kill("node-1")
+    version = federation.run_round()
+    delete_commit_logs(cluster, "node-2")
+    delete_metadata(cluster)
+    start_for_recovery(cluster.nodes["node-1"], cluster.nodes["node-2"])
+    monkeypatch.setattr(creation, "_REPORT_TIMEOUT_SECONDS", 0)
+    # The node starts only after the creation of the etcd cluster, once the command names it.
+    monkeypatch.setattr(restore.logger, "warning", lambda _, name, seconds: cluster.nodes[name].start())
+
+    report = run_cluster_command(cluster, "restore")
+    assert (report["is_complete"], report["source"]) == (True, "log:node-3")
+    cluster.wait_until_ready(cluster.nodes.values())
+    assert federation.clients["member-00"].get_latest_version() == version
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A restore waits a fixed time for the voters.")

@@ -8,7 +8,7 @@ import pytest
 
 from fedmerge import Client
 from fedmerge.client.monitoring import MonitoringClient
-from fedmerge.errors import IntegrityError, NotFoundError, UploadRejectedError
+from fedmerge.errors import NotFoundError, UploadRejectedError
 from tests.support.commands import run_json_command
 from tests.support.etcd import wait_for_log
 from tests.support.federations import start_federation
@@ -59,7 +59,7 @@ def test_restore_skips_the_lost_numbers_and_refuses_updates_from_them(start_clus
         assert run_json_command("replay", *arguments)["matches"]
 
 
-def test_restore_without_a_version_skips_the_lost_numbers_too(start_cluster, tmp_path):
+def test_restore_without_a_version_skips_the_lost_numbers_too(start_cluster, tmp_path, caplog):
     cluster = start_cluster(node_count=2)
     federation = start_federation(cluster, tmp_path, 3)
     client = federation.clients["member-00"]
@@ -67,8 +67,9 @@ def test_restore_without_a_version_skips_the_lost_numbers_too(start_cluster, tmp
     lost = federation.run_round()
     revert_to_backup(cluster, tmp_path / "backup")
 
-    with pytest.raises(IntegrityError, match="already seen version 1"):
-        client.get_latest_version()
+    assert (client.get_latest_version(), client.get_status().latest_version) == (None, None)
+    assert caplog.text.count("Version 1 and all earlier versions were lost") == 1
+    assert client._state.history.get_newest_entry() == (1, lost.manifest.digest)
     version = federation.run_round()
     assert version.number > lost.number
     assert client.verify_model(client.download_model()) == version

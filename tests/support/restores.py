@@ -3,10 +3,12 @@
 import shutil
 import socket
 from contextlib import contextmanager
+from unittest import mock
 
 import pytest
 
 from fedmerge import AuthenticationError
+from fedmerge.cluster.recovery import restore
 from fedmerge.metadata.sqlite import create_database
 from fedmerge.node.commit_log.peers import get_log_directory, read_intact_log
 from tests.support.commands import run_json_command
@@ -42,8 +44,11 @@ def delete_commit_logs(cluster, *names):
 
 
 @contextmanager
-def revert_commit_logs(cluster, directory):
-    """At the exit, kill the nodes and put back the logs of the entry, which stay original as in an image."""
+def revert_commit_logs(cluster, directory, includes_marks=False):
+    """At the exit, kill the nodes and put back the logs of the entry, which stay original as in an image.
+
+    With ``includes_marks``, the image is of the whole machine, so the data directories prove no later state.
+    """
     paths = {name: get_log_directory(node.config).parent for name, node in cluster.nodes.items()}
     cluster.kill(*cluster.nodes)
     for name, path in paths.items():
@@ -54,6 +59,8 @@ def revert_commit_logs(cluster, directory):
     for name, path in paths.items():
         shutil.rmtree(path)
         (directory / f"image-{name}").rename(path)
+        if includes_marks:
+            (cluster.nodes[name].config.data_directory / "commit-log-mark.json").unlink()
 
 
 def is_listening(node):
@@ -81,7 +88,8 @@ def restore_backup(cluster, *arguments, names=()):
     uses_etcd = nodes[0].config.metadata.backend == "etcd"
     if uses_etcd:
         start_for_recovery(*nodes)
-    document = run_cluster_command(cluster, "restore", *arguments)
+    with mock.patch.object(restore, "_LOG_TIMEOUT_SECONDS", 0):  # No other node starts meanwhile.
+        document = run_cluster_command(cluster, "restore", *arguments)
     for node in () if uses_etcd else nodes:
         node.start()
     cluster.wait_until_ready(nodes)

@@ -301,11 +301,6 @@ def test_update_is_sent_again_if_a_recovery_cancels_its_round(start_cluster, tmp
     assert len(create_member(alliance.paths[0]).start_round().manifest.inputs) == 4
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=fedmerge.IntegrityError,
-    reason="A cluster without a version has no manifest that could declare the loss of earlier ones.",
-)
 def test_loop_outlasts_a_restore_that_loses_every_version(start_cluster, tmp_path):
     cluster, spec = start_cluster(node_count=2), fedmerge.torch.derive_spec(create_model(), CENTERS)
     (path,) = start_federation(cluster, tmp_path, 1, spec=spec).config_paths.values()

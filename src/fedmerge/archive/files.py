@@ -1,5 +1,7 @@
 """The encrypted files of an archive: ``identity``, ``log/SEGMENT`` and ``objects/OBJECT_ID/CHUNK_INDEX``.
 
+A chunk of an offloaded model or side output has a second file, ``CHUNK_INDEX.copy``.
+
 A file is a format byte, a random nonce and its AES-GCM ciphertext. Its name is authenticated too, so no file
 can stand in for another.
 """
@@ -29,6 +31,7 @@ _Result = TypeVar("_Result")
 
 OBJECT_DIRECTORY = "objects"
 _OBJECT_ID_PATTERN = re.compile(r"[0-9a-f]{32}")  # A file server can add entries of its own.
+_COPY_SUFFIX = ".copy"
 _IDENTITY_NAME = "identity"
 _FORMAT_BYTE = b"\x01"
 _HEADER_BYTES = 13
@@ -46,15 +49,17 @@ def is_object_id(name: str) -> bool:
     return _OBJECT_ID_PATTERN.fullmatch(name) is not None
 
 
-def format_chunk_name(object_id: str, index: int) -> str:
-    return f"{OBJECT_DIRECTORY}/{object_id}/{index}"
+def format_chunk_name(object_id: str, index: int, is_copy: bool = False) -> str:
+    return f"{OBJECT_DIRECTORY}/{object_id}/{index}{_COPY_SUFFIX if is_copy else ''}"
 
 
 class ChunkListing(NamedTuple):
     paths: frozenset[str]
 
-    def has_object(self, object_id: str, chunk_count: int) -> bool:
-        return all(f"{object_id}/{index}" in self.paths for index in range(chunk_count))
+    def list_absent_indices(self, object_id: str, chunk_count: int) -> tuple[int, ...]:
+        """Return the chunks that have neither file."""
+        paths = ((index, f"{object_id}/{index}") for index in range(chunk_count))
+        return tuple(index for index, path in paths if self.paths.isdisjoint((path, path + _COPY_SUFFIX)))
 
 
 class Archive:

@@ -64,8 +64,9 @@ def back_up_cluster(
     from fedmerge.node.config import NodeConfig
 
     async def back_up(store: "MetadataStore", path: Path) -> int:
-        await check_store_is_complete(store, path, NodeConfig.load(config_path))
-        return await back_up_metadata(store, path, hold_seconds)
+        config = NodeConfig.load(config_path)
+        await check_store_is_complete(store, path, config)
+        return await back_up_metadata(store, path, hold_seconds, config)
 
     _check_backup_path(config_path, output_path)
     hold_seconds = parse_duration(hold, "--hold")

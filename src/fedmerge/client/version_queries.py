@@ -116,6 +116,9 @@ class VersionQueries(ClientSession):
             number = get_latest_number(response)
             if number == highest_number or self._refresh_state().federation_id == state.federation_id:
                 break
+        if number is None and highest_number is not None and self._is_declared_lost(highest_number):
+            state.history.report_loss(highest_number)
+            return response
         state.history.check_not_older(number, highest_number)
         # The caller checks and records the manifest of a LatestVersion.
         if number is not None and not isinstance(response, messages.LatestVersion):
@@ -124,6 +127,14 @@ class VersionQueries(ClientSession):
             if number != highest_number:
                 state.history.record_number(number)
         return response
+
+    def _is_declared_lost(self, number: int) -> bool:
+        """A cluster without a version has no manifest that could declare the loss of version ``number``."""
+        try:
+            self._fetch("get_version", messages.VersionInfo, version=number)
+        except NotFoundError as error:
+            return error.code == "version_lost"
+        return False
 
     def _check_not_forked(self, history: VersionHistory, latest_digest: str | None) -> None:
         """Compare the newest manifest of ``history`` with the cluster's. Only a fork writes to the disk.

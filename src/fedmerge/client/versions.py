@@ -88,6 +88,7 @@ class VersionHistory:
         self._reported_path = path.with_name(REPORTED_VERSION_FILE_NAME)
         self._fetch_chain = fetch_chain
         self._unsaved_version: int | None = None
+        self._reported_loss: int | None = None
 
     @translate_state_errors()
     def get_highest_version(self) -> int | None:
@@ -125,6 +126,14 @@ class VersionHistory:
                 number,
                 error,
                 STATE_DIRECTORY_VARIABLE,
+            )
+
+    def report_loss(self, highest_version: int) -> None:
+        """Warn once that no version is left. The digests stay, so the next manifest must declare the loss."""
+        if self._reported_loss != highest_version:
+            self._reported_loss = highest_version
+            logger.warning(
+                "Version %d and all earlier versions were lost in a restore of the cluster.", highest_version
             )
 
     def check_not_older(self, latest_version: int | None, highest_version: int | None) -> None:

@@ -3,6 +3,7 @@
 import time
 from pathlib import Path
 
+from fedmerge.cluster.embedded_replicas import collect_chunks
 from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY, read_snapshot
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.formats.files import write_file_durably
@@ -54,10 +55,13 @@ async def _list_missing_federations(repository: Repository, earlier: Snapshot) -
     return [] if not names or await has_lost_metadata(repository) else names
 
 
-async def back_up_metadata(store: MetadataStore, path: Path, hold_seconds: float = 86400) -> int:
+async def back_up_metadata(
+    store: MetadataStore, path: Path, hold_seconds: float = 86400, config: NodeConfig | None = None
+) -> int:
     """Return the number of records written to ``path``.
 
     The chunks that they name stay on the disks until ``finish_backup``, for at most ``hold_seconds``.
+    With the ``config`` of a node, the file also has the history pages and the large specs.
     """
     check_output_path(path)
     storage_format = await store.get(FORMAT_MARKER_NAME)
@@ -65,7 +69,8 @@ async def back_up_metadata(store: MetadataStore, path: Path, hold_seconds: float
     hold_keys = await create_hold(store, str(path.resolve()), hold_seconds, is_enforced)
     try:
         snapshot = await read_snapshot(store, time.time())
-        write_file_durably(path, encode_backup(snapshot))
+        chunks = await collect_chunks(config, snapshot) if config else {}
+        write_file_durably(path, encode_backup(snapshot, chunks))
     except BaseException:
         await store.commit([], [Delete(key) for key in hold_keys])
         raise

@@ -17,6 +17,21 @@ from fedmerge.formats.statements import ManifestStatement, ReceiptStatement
 
 Outcome = Literal["included", "rejected", "cancelled", "lost", "unresolved", "dropped"]
 
+# With these codes and the prefix, the releases that record no digests reject accepted uploads.
+_RECEIPT_REJECTION_CODES = frozenset(
+    {
+        "all_inputs_rejected",
+        "duplicate_update",
+        "input_lost",
+        "member_erased",
+        "merge_overflow",
+        "rejected_by_operator",
+        "round_cancelled",
+    }
+)
+_OUTLIER_CODE_PREFIX = "outlier_"
+_TRUNCATED_REJECTION_COUNT = 8  # Those releases list only a member's last rejections.
+
 
 class Violation(Schema):
     code: Literal["version_forked", "epoch_mismatch", "update_not_included"]
@@ -131,14 +146,21 @@ def _find_dropped_updates(outcomes: Iterable[ReceiptOutcome]) -> Iterator[Violat
 def _list_rejection_codes(receipts: Sequence[ReceiptStatement], statement: ManifestStatement) -> list[str]:
     """Return the codes that reject all ``receipts`` of one update, or none if a receipt has no rejection.
 
-    A rejection without ``digests`` can stand for any number of the member's uploads.
+    A rejection without ``digests`` can stand for any number of the member's uploads, unless its code
+    precedes every receipt.
     """
     member, digest = receipts[0].member, receipts[0].digest
+    rejections = [item for item in statement.manifest.rejected_uploads if item.member == member]
     upload_counts = {}
-    for item in statement.manifest.rejected_uploads:
-        if item.member == member:
-            digests = statement.get_rejected_digests(item)
-            upload_counts[item.code] = len(receipts) if digests is None else digests.count(digest)
+    for item in rejections:
+        if (digests := statement.get_rejected_digests(item)) is not None:
+            upload_counts[item.code] = digests.count(digest)
+        elif (
+            item.code in _RECEIPT_REJECTION_CODES
+            or item.code.startswith(_OUTLIER_CODE_PREFIX)
+            or len(rejections) >= _TRUNCATED_REJECTION_COUNT
+        ):
+            upload_counts[item.code] = len(receipts)
     codes = [code for code, count in upload_counts.items() if count]
     return codes if sum(upload_counts.values()) >= len(receipts) else []
 
@@ -178,6 +200,12 @@ def _resolve_receipts(
     if including:
         version = including[-1].manifest.version
         return describe_outcome("lost" if version in lost_versions else "included", version)
+    # A restore publishes a model again in the round that it has recovered. The earlier rounds had ended.
+    epochs = {item.manifest.digest: item.epoch for item in manifests}
+    for manifest in (item.manifest for item in manifests if item.manifest.restores_version is not None):
+        is_same_epoch = epochs.get(manifest.parent_digest or "", 0) == receipt.epoch < manifest.version
+        if is_same_epoch and manifest.round > receipt.round and follows_earlier_round(manifest):
+            return describe_outcome("cancelled", manifest.version)
     # The upload is lost only if the chain of a later epoch reaches its round without a version of that round.
     for item in manifests:
         manifest = item.manifest

@@ -1,15 +1,18 @@
 """Reads, caches and writes specs in the forms of ``rounds.specs``."""
 
 import asyncio
+import json
 import logging
+from bisect import bisect_right
 from collections.abc import Sequence
 from functools import partial
+from itertools import accumulate
 
 from fedmerge.errors import IntegrityError, NotFoundError, UnavailableError
 from fedmerge.formats.spec import ModelSpec
 from fedmerge.membership.features import is_upgraded
 from fedmerge.membership.view import Membership
-from fedmerge.metadata.store import MAX_TRANSACTION_BYTES, Put
+from fedmerge.metadata.store import MAX_TRANSACTION_BYTES, KeyUnchanged, MetadataStore, Put
 from fedmerge.rounds.keys import FederationKeys, get_deletion_key
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.repository import Repository, Transaction
@@ -31,7 +34,8 @@ from fedmerge.storage.version_files import set_object_owner
 logger = logging.getLogger(__name__)
 
 MAX_INLINE_SPEC_BYTES = 2**20
-_MAX_ADDED_NAMES_BYTES = MAX_TRANSACTION_BYTES * 3 // 4  # Compressed.
+_MAX_ADDED_NAMES_BYTES = MAX_TRANSACTION_BYTES * 3 // 4  # Of one record, before compression.
+_UNREACHABLE_REVISION = 2**62  # A guard with it makes a transaction start again.
 _CACHE_BYTES = 256 * 2**20
 _CACHE_LIFETIME_SECONDS = 30 * 86400
 _MIN_CACHED_SPEC_COUNT = 4
@@ -76,7 +80,7 @@ class SpecStore:
         if (
             may_extend
             and previous is not None
-            and await _extend_catalog(transaction, name, spec, previous, base)
+            and await _extend_catalog(self._repository.store, transaction, name, spec, previous, base)
         ):
             return
         if base is not None:  # ``previous`` is that spec, or already a difference.
@@ -157,25 +161,48 @@ class SpecStore:
 
 
 async def _extend_catalog(
-    transaction: Transaction, name: str, spec: ModelSpec, previous: ModelSpec, base: CatalogBase | None
+    store: MetadataStore,
+    transaction: Transaction,
+    name: str,
+    spec: ModelSpec,
+    previous: ModelSpec,
+    base: CatalogBase | None,
 ) -> bool:
-    """Store ``spec`` as a difference and its new names. If they are too large, write nothing."""
+    """Store ``spec`` as a difference and its new names. If no difference rebuilds it, write nothing.
+
+    Only the first record of the names is part of ``transaction``. The others are committed before it, and no
+    spec reads their rows until it commits. Its guards keep them from replacing the names of another change.
+    """
     first_row = len(previous.class_names or ())
-    names, key = (spec.class_names or ())[first_row:], get_added_names_key(name, first_row)
-    value = await asyncio.to_thread(key.encode_record, AddedNames(names=names))
-    if len(value) > _MAX_ADDED_NAMES_BYTES or not (
-        difference := await _find_difference(spec, previous, names)
-    ):
+    names = (spec.class_names or ())[first_row:]
+    if not (difference := await _find_difference(spec, previous, names)):
         return False
+    writes = await asyncio.to_thread(_encode_added_names, name, first_row, names)
+    for write in writes[1:]:
+        if (revision := await store.commit(transaction.guards, [write])) is None:
+            transaction.include_operations([KeyUnchanged(write.key, _UNREACHABLE_REVISION)], [])
+            break
+        transaction.include_operations([KeyUnchanged(write.key, revision)], [])
+    transaction.include_operations([], writes[:1])
     if base is None:
         base_difference = await asyncio.to_thread(SpecDifference.from_spec, previous)
         base = CatalogBase(digest=previous.digest, difference=base_difference)
         transaction.put_record(get_catalog_base_key(name), base)
-    if names:
-        transaction.include_operations([], [Put(key.path, value)])
     if spec.digest != base.digest:
         transaction.put_record(get_spec_record_key(name, spec.digest), SpecRecord(difference=difference))
     return True
+
+
+def _encode_added_names(name: str, first_row: int, names: tuple[str, ...]) -> list[Put]:
+    """Divide ``names`` into records that each fit one transaction."""
+    offsets = list(accumulate((len(json.dumps(item)) + 1 for item in names), initial=0))
+    writes, start = [], 0
+    while start < len(names):
+        stop = bisect_right(offsets, offsets[start] + _MAX_ADDED_NAMES_BYTES) - 1
+        key = get_added_names_key(name, first_row + start)
+        writes.append(Put(key.path, key.encode_record(AddedNames(names=names[start:stop]))))
+        start = stop
+    return writes
 
 
 async def _find_difference(

@@ -15,20 +15,24 @@ def list_configuration_prefixes(name: str) -> tuple[str, ...]:
     return spec_prefix, keys.reference_prefix, keys.attachment_prefix, get_version_page_prefix(name)
 
 
+def find_metadata_object_id(entry: Entry) -> str | None:
+    """Return the object that ``entry`` names, if it is the record of a history page or a large spec."""
+    parts = entry.key.split("/")
+    if len(parts) == 4 and (key := get_spec_record_key(parts[1], parts[3])).path == entry.key:
+        return key.decode_record(entry.value).object_id
+    return find_page_object_id(entry)
+
+
 def find_configuration_object_id(entry: Entry) -> str | None:
     """Return the object that ``entry`` names, if it is the record of such a file."""
-    if object_id := find_page_object_id(entry):
+    if object_id := find_metadata_object_id(entry):
         return object_id
     parts = entry.key.split("/")
     if len(parts) != 4:
         return None
     _, name, _, digest = parts
     keys = FederationKeys(name)
-    for key in (
-        get_spec_record_key(name, digest),
-        keys.get_reference_key(digest),
-        keys.get_attachment_key(digest),
-    ):
+    for key in (keys.get_reference_key(digest), keys.get_attachment_key(digest)):
         if key.path == entry.key:
             return key.decode_record(entry.value).object_id
     return None

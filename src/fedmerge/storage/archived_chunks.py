@@ -18,6 +18,7 @@ from fedmerge.errors import (
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.storage.admission import MemoryBudget
+from fedmerge.storage.composition import list_required_chunks
 from fedmerge.storage.records import StoredObject
 from fedmerge.storage.replica_file import verify_payload
 
@@ -37,8 +38,20 @@ def list_live_holders(membership: Membership, stored_object: StoredObject, index
 
 
 async def read_archived_chunk(archive: Archive, stored_object: StoredObject, index: int) -> memoryview:
+    """Read either file of the chunk. If both fail, raise the error of the first."""
+    try:
+        return await read_chunk_file(archive, stored_object, index)
+    except (IntegrityError, NotFoundError):
+        with suppress(IntegrityError, NotFoundError):
+            return await read_chunk_file(archive, stored_object, index, is_copy=True)
+        raise
+
+
+async def read_chunk_file(
+    archive: Archive, stored_object: StoredObject, index: int, is_copy: bool = False
+) -> memoryview:
     """Raise ``NotFoundError`` for a missing file, and ``IntegrityError`` for a damaged one."""
-    name = format_chunk_name(stored_object.object_id, index)
+    name = format_chunk_name(stored_object.object_id, index, is_copy)
     payload = memoryview(await archive.read_file(name))
     try:
         await asyncio.to_thread(verify_payload, payload, stored_object.chunks[index], f"The file {name}")
@@ -90,11 +103,13 @@ class ArchiveSource:
         return self._archive, record
 
     async def require_readable(self, stored_object: StoredObject) -> None:
-        """Refuse a file of which a part is offloaded, during an outage of the archive."""
+        """Refuse a file that needs the archive, unless the first such chunk of each source is readable."""
+        required = sorted(list_required_chunks(stored_object))
         for source in stored_object.sources or (stored_object,):
-            if source.is_offloaded:
+            indices = [i for key, i in required if key == source.object_id and not source.replicas[i]]
+            if indices and source.archive_id:
                 try:
-                    await self.fetch_chunk(source, 0)
+                    await self.fetch_chunk(source, indices[0])
                 except UnavailableError as error:
                     raise ConflictError("archive_unavailable", error.message) from None
 

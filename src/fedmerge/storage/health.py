@@ -58,10 +58,11 @@ def has_lost_chunk(stored_object: StoredObject, nodes: Mapping[str, NodeRecord])
     )
 
 
-def has_chunk_without_holder(stored_object: StoredObject, nodes: Mapping[str, NodeRecord]) -> bool:
-    """Whether some chunk is recorded on no present disk."""
+def list_indices_without_holder(stored_object: StoredObject, nodes: Mapping[str, NodeRecord]) -> set[int]:
+    """Return the chunks that are recorded on no present disk."""
     valid_names = get_valid_holders(stored_object, nodes).keys()
-    return bool(stored_object.missing_indices) or any(map(valid_names.isdisjoint, stored_object.replicas))
+    indices = {index for index, names in enumerate(stored_object.replicas) if valid_names.isdisjoint(names)}
+    return indices.union(stored_object.missing_indices)
 
 
 def compute_health(
@@ -89,12 +90,12 @@ def compute_health(
             for name in valid
             if name in live_names
         }
-        is_archived = archive_id is not None and stored_object.archive_id == archive_id
         for index, names in enumerate(stored_object.replicas):
             if (stored_object.object_id, index) in unused_chunks:
                 continue
             possible = frozenset(name for name in names if name in missing and index not in missing[name])
-            if (possible or is_archived) and index not in stored_object.missing_indices:
+            is_available = possible or stored_object.is_archived(archive_id, index)
+            if is_available and index not in stored_object.missing_indices:
                 chunk_counts[possible] += 1
             else:
                 unavailable_chunks.setdefault(stored_object.object_id, set()).add(index)

@@ -137,6 +137,11 @@ async def recall_object(store: MetadataStore, object_id: str) -> None:
     await change_object(store, object_id, [], is_offloaded=False)
 
 
+async def mark_unarchived(store: MetadataStore, object_id: str, indices: Sequence[int]) -> None:
+    """Make the archiver copy the chunks ``indices`` again."""
+    await _replace_object(store, object_id, [], lambda record: record.add_unarchived_indices(indices))
+
+
 async def _replace_object(
     store: MetadataStore,
     object_id: str,

@@ -1,8 +1,9 @@
 """The documents that describe an object: an immutable sequence of chunks that is stored and deleted whole."""
 
 import operator
+from collections.abc import Iterable
 from functools import cached_property
-from typing import Annotated, NamedTuple
+from typing import Annotated, NamedTuple, Self
 
 from pydantic import ConfigDict, Field, NonNegativeInt, StringConstraints
 
@@ -50,7 +51,8 @@ class StoredObject(StoredRecord):
     ``replaced_disk_indices`` lists the chunks that were found nowhere, but can be on a holder's earlier disk.
     ``replacement_id`` names an object with the whole file whose ``FileLayout`` starts in this one.
     With ``is_declared_lost``, a recovery has continued without the missing chunks, which can still return.
-    ``archive_id`` names the off-site archive that has all chunks. With ``is_offloaded``, no node keeps them.
+    ``archive_id`` names the off-site archive that has all chunks, except its ``unarchived_indices``.
+    With ``is_offloaded``, no node keeps them.
     With ``has_descriptor_chunk``, the last chunk is the upload's descriptor, which the metadata store lacks.
 
     An object with ``sources`` and ``extents`` is *composed* from a ``FileLayout``. It has neither a record
@@ -68,6 +70,7 @@ class StoredObject(StoredRecord):
     replacement_id: ObjectId | None = Field(default=None, exclude_if=operator.not_)
     is_declared_lost: bool = Field(default=False, exclude_if=operator.not_)
     archive_id: str | None = Field(default=None, exclude_if=operator.not_)
+    unarchived_indices: tuple[int, ...] = Field(default=(), exclude_if=operator.not_)
     is_offloaded: bool = Field(default=False, exclude_if=operator.not_)
     has_descriptor_chunk: bool = Field(default=False, exclude_if=operator.not_)
     sources: tuple["StoredObject", ...] = Field(default=(), exclude_if=operator.not_)
@@ -76,6 +79,16 @@ class StoredObject(StoredRecord):
     @cached_property
     def size(self) -> int:
         return sum(chunk.size for chunk in self.chunks)
+
+    def is_archived(self, archive_id: str | None, index: int) -> bool:
+        """Whether chunk ``index`` is recorded as copied to the archive ``archive_id``."""
+        return (
+            archive_id is not None and self.archive_id == archive_id and index not in self.unarchived_indices
+        )
+
+    def add_unarchived_indices(self, indices: Iterable[int]) -> Self:
+        unarchived = tuple(sorted({*self.unarchived_indices, *indices}))
+        return self.model_copy(update={"unarchived_indices": unarchived}) if self.archive_id else self
 
     @cached_property
     def is_version_file(self) -> bool:

@@ -14,6 +14,7 @@ from fedmerge.storage.object_index import (
     build_commit,
     build_object_writes,
     is_tombstone,
+    mark_unarchived,
     read_entry,
     recall_object,
 )
@@ -74,6 +75,7 @@ class Reimporter:
             )
 
         await run_for_each(write_chunk, indices, _CHUNK_CONCURRENCY)
+        await mark_unarchived(self._store, object_id, indices)
         for _ in range(_MAX_RECORD_ATTEMPT_COUNT):
             if await self._repairer.record_replicas(await read_entry(self._store, object_id)):
                 return len(indices)

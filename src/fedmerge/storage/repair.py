@@ -60,13 +60,14 @@ def build_repaired_record(
                 names.add(name)
         replicas.append(tuple(sorted(names)))
     kept_names = sorted({name for names in replicas for name in names})
-    return StoredObject(
+    repaired = StoredObject(
         object_id=recorded.object_id,
         chunks=recorded.chunks,
         replicas=tuple(replicas),
         replacement_id=recorded.replacement_id,
         is_declared_lost=recorded.is_declared_lost and bool(locations.list_missing_indices()),
         archive_id=recorded.archive_id,
+        unarchived_indices=recorded.unarchived_indices,
         has_descriptor_chunk=recorded.has_descriptor_chunk,
         disk_ids={name: disk_ids[name] for name in kept_names},
         generations={name: generations[name] for name in kept_names if name in generations},
@@ -74,7 +75,8 @@ def build_repaired_record(
             index
             for index in locations.list_missing_indices()
             if valid.keys() & replicas[index] <= locations.answered_names
-            or (recorded.is_declared_lost and index in recorded.missing_indices)  # A holder may be down.
+            # A holder may be down. The archiver would then wait for a chunk that is not there.
+            or ((recorded.is_declared_lost or recorded.archive_id) and index in recorded.missing_indices)
         ),
         # ``disk_ids`` does not keep this fact, because another chunk can be copied to the new disk.
         replaced_disk_indices=tuple(
@@ -86,6 +88,8 @@ def build_repaired_record(
             (index, name) for index, name in recorded.displaced_chunks if name not in replicas[index]
         ),
     )
+    # The archive has failed to provide a missing chunk, so its file can be damaged.
+    return repaired.add_unarchived_indices(i for i in recorded.missing_indices if locations.holders[i])
 
 
 class Repairer:

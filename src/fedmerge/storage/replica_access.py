@@ -33,7 +33,7 @@ from fedmerge.storage.verified_files import Verification
 _Result = TypeVar("_Result")
 
 _WRITE_PATH = "/internal/storage/write"
-_READ_PATH = "/internal/storage/read"
+READ_PATH = "/internal/storage/read"
 _BATCH_PATH = "/internal/storage/read_batch"
 _LIST_PATH = "/internal/storage/list"
 _ABSENCE_PATH = "/internal/storage/confirm_absence"
@@ -102,7 +102,7 @@ class ReplicaAccess:
     def add_routes(self, internal_app: web.Application) -> None:
         # POST, because aiohttp would retry a PUT on a stale connection with its body already consumed.
         internal_app.router.add_post(_WRITE_PATH, self._handle_write)
-        internal_app.router.add_get(_READ_PATH, self._handle_read)
+        internal_app.router.add_get(READ_PATH, self._handle_read)
         internal_app.router.add_post(_BATCH_PATH, self._handle_batch)
         internal_app.router.add_get(_LIST_PATH, self._handle_list)
         internal_app.router.add_post(_ABSENCE_PATH, self._handle_absence)
@@ -217,11 +217,11 @@ class ReplicaAccess:
         label = f"Chunk {index} of {object_id} from node {node.name}"
         parameters = {"object_id": object_id, "index": index}
         async with (
-            self._request_slots[node.name, _READ_PATH],
+            self._request_slots[node.name, READ_PATH],
             self._peers.request(
                 node,
                 "GET",
-                _READ_PATH,
+                READ_PATH,
                 params=parameters,
                 timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
                 is_transfer=True,
@@ -238,7 +238,7 @@ class ReplicaAccess:
         body = _BatchRequest(chunks=tuple((item.object_id, item.index) for item in headers)).model_dump_json()
         offsets = list(accumulate((header.chunk.size for header in headers), initial=0))
         async with (
-            self._request_slots[node.name, _READ_PATH],
+            self._request_slots[node.name, READ_PATH],
             self._peers.request(
                 node, "POST", _BATCH_PATH, data=body, timeout_seconds=_BATCH_TIMEOUT_SECONDS, is_transfer=True
             ) as response,

@@ -14,14 +14,14 @@ from pathlib import Path
 import numpy as np
 
 from fedmerge.concurrency import run_for_each
-from fedmerge.errors import FedmergeError, NotFoundError
+from fedmerge.errors import ConflictError, FedmergeError, NotFoundError
 from fedmerge.formats.byte_ranges import join_parts, read_range
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.membership.records import NodeRecord
 from fedmerge.membership.topology import FULL_REPLICA_COUNT, Coverage
 from fedmerge.metadata.store import KeyUnchanged, MetadataStore, Put
 from fedmerge.storage.confirmation import ReplicaConfirmer
-from fedmerge.storage.object_index import UNCOMMITTED_PREFIX
+from fedmerge.storage.object_index import OBJECT_PREFIX, UNCOMMITTED_PREFIX, is_tombstone
 from fedmerge.storage.records import ChunkDescriptor, ChunkHeader, StoredObject
 from fedmerge.storage.replica_access import ReplicaAccess
 from fedmerge.storage.replica_file import Replica, describe_chunk, verify_payload
@@ -157,8 +157,11 @@ class VersionFileWriter:
     async def confirm_file(self, stored: StoredObject) -> StoredObject:
         """Return a new record of an uncommitted object, with enough replicas on the active nodes.
 
-        Raise a ``ConflictError`` with the code ``chunks_missing`` if a chunk has no replica.
+        Raise a ``ConflictError`` with the code ``chunks_missing`` if a chunk has no replica, or if the object
+        has expired. A backup's hold keeps the replicas of such an object, but no transaction can commit it.
         """
+        if is_tombstone(await self._metadata.get(OBJECT_PREFIX + stored.object_id)):
+            raise ConflictError("chunks_missing", f"The uncommitted object {stored.object_id} has expired.")
         positions = plan_positions(len(stored.chunks), stored.object_id)
         return await self._confirmer.confirm_object(
             stored.object_id, stored.chunks, positions, set(stored.disk_ids)

@@ -28,13 +28,14 @@ _CREATION_TIMEOUT_SECONDS = 90.0
 _POLL_INTERVAL_SECONDS = 0.2
 
 
-async def create_cluster(config: NodeConfig, nodes: Collection[NodeRecord]) -> None:
+async def create_cluster(config: NodeConfig, nodes: Collection[NodeRecord]) -> set[str]:
     """Return once etcd has a quorum. If all voters that answer are empty, create a cluster of them.
 
     ``nodes`` are the records that will be restored. They provide further addresses, and revoked serials.
+    The result has the URLs that the voters were given with ``--assume-lost``.
     """
     if not isinstance(config.metadata, EtcdConfig):
-        return None
+        return set()
     known_urls = set(KnownVoters(config).list_urls())
     node_urls = [node.etcd_url or node.candidate_url for node in nodes if node.is_member]
     urls = known_urls.union(filter(None, [config.candidate_url, *node_urls]))
@@ -47,7 +48,8 @@ async def create_cluster(config: NodeConfig, nodes: Collection[NodeRecord]) -> N
             reports |= await _collect_reports(session, urls, revoked_serials)
             if url := await client.find_quorum([url for url, report in reports.items() if report.is_running]):
                 voters = [member.url for member in await client.list_members(url) if not member.is_learner]
-                return config.save_voter_list(VoterList(voters=tuple(sorted(voters))))
+                config.save_voter_list(VoterList(voters=tuple(sorted(voters))))
+                return {url for report in reports.values() for url in report.lost_urls}
             if creation is None:
                 has_timed_out = elapsed_seconds > _REPORT_TIMEOUT_SECONDS
                 creation = _plan_restore(reports, known_urls, revoked_serials, has_timed_out)

@@ -29,10 +29,12 @@ async def attach_archive(snapshot: Snapshot, archive: Archive, archived: Archive
     for key, entry in snapshot.entries.items():
         if key.startswith(OBJECT_PREFIX) and not is_tombstone(entry):
             stored_object = StoredObject.decode_stored(entry.value)
-            changes: dict[str, object] = {"archive_id": record.archive_id}
-            if not listing.has_object(stored_object.object_id, len(stored_object.chunks)):
-                # Repair reports an object that is no longer offloaded, and keeps looking for it.
-                changes = {"is_offloaded": False} if stored_object.is_offloaded else {"archive_id": None}
+            absent = listing.list_absent_indices(stored_object.object_id, len(stored_object.chunks))
+            changes: dict[str, object] = {"archive_id": record.archive_id, "unarchived_indices": absent}
+            if absent and stored_object.is_offloaded:  # Repair then reports the chunks, and keeps looking.
+                changes["is_offloaded"] = False
+            elif absent and len(absent) == len(stored_object.chunks):
+                changes = {"archive_id": None, "unarchived_indices": ()}
             changed = stored_object.model_copy(update=changes)
             entries[key] = replace(entry, value=changed.model_dump_json().encode())
     return replace(snapshot, entries=entries)

@@ -35,7 +35,7 @@ class LogCollector:
 
     def __init__(self, config: NodeConfig) -> None:
         self.reports: dict[str, DiskReport] = {}
-        self._local_configs = {item.name: item for item in (*_list_sibling_configs(config), config)}
+        self._local_configs = {item.name: item for item in (*list_sibling_configs(config), config)}
         self._remote_nodes: dict[str, NodeRecord] = {}
         self._peers = PeerClient(config.tls.create_client_context())
 
@@ -111,7 +111,7 @@ class LogCollector:
         return await self._peers.request_bytes(node, "GET", path, read_timeout_seconds=_READ_TIMEOUT_SECONDS)
 
 
-def _list_sibling_configs(config: NodeConfig) -> list[NodeConfig]:
+def list_sibling_configs(config: NodeConfig) -> list[NodeConfig]:
     """Only ``cluster up`` uses SQLite, and it keeps all bundles beside the database."""
     if not isinstance(config.metadata, SqliteConfig):
         return []

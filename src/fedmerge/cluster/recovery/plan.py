@@ -44,7 +44,8 @@ class RecoveryPlan:
 
     ``reports`` and the ``logs`` of this cluster are by node name. ``has_later_archive`` means that the
     cluster's archive has changes that ``snapshot`` lacks. ``revocations`` has later records of the
-    federations, their tokens and the operators, whose segment the archive has not received.
+    federations, their tokens and the operators, whose segment the archive has not received. ``lost_urls`` are
+    those of ``--assume-lost``.
     """
 
     snapshot: Snapshot
@@ -55,6 +56,7 @@ class RecoveryPlan:
     ignores_logs: bool
     has_later_archive: bool
     revocations: Snapshot | None = None
+    lost_urls: frozenset[str] = frozenset()
 
     @property
     def is_complete(self) -> bool:
@@ -78,6 +80,16 @@ class RecoveryPlan:
         names = [node.name for node in self.list_nodes() if node.may_have_replicas]
         unreached_names = tuple(name for name in names if name not in self.reports)
         return unreached_names if len(names) - len(unreached_names) < 2 else ()
+
+    def list_silent_nodes(self) -> list[NodeRecord]:
+        """Return the members that have not answered, and that the operator does not assume lost."""
+        return [
+            node
+            for node in self.list_nodes()
+            if node.is_member
+            and node.name not in self.reports
+            and self.lost_urls.isdisjoint((node.etcd_url, node.candidate_url))
+        ]
 
     def list_nodes(self) -> list[NodeRecord]:
         """Return the records to restore. Even ``ignores_logs`` keeps the added nodes and certificates."""

@@ -1,5 +1,6 @@
 """Carries out a ``RecoveryPlan``. It changes no input, so an interrupted recovery is simply repeated."""
 
+import logging
 import time
 from collections.abc import Mapping
 from datetime import UTC, datetime
@@ -11,7 +12,7 @@ from pydantic import JsonValue
 
 from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.cluster.recovery.loading import StoreLoader
-from fedmerge.cluster.recovery.lost_files import LostFileFinder
+from fedmerge.cluster.recovery.lost_files import LostChunkFinder, LostFileFinder
 from fedmerge.cluster.recovery.plan import RecoveryPlan, supersede_logs
 from fedmerge.cluster.recovery.removed_versions import restore_removed_versions
 from fedmerge.cluster.recovery.used_numbers import UsedNumberFile
@@ -26,6 +27,7 @@ from fedmerge.node.commit_log.unreached_nodes import UNREACHED_NODES_KEY, Unreac
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.operators import recovery as operator_recovery
 from fedmerge.node.operators.administration import change_policy
+from fedmerge.rounds.history.pages import AUDIT_PAGE_PREFIX, AuditPage
 from fedmerge.rounds.keys import DELETION_PREFIX, FEDERATION_PREFIX
 from fedmerge.rounds.records import Deletion, Federation
 from fedmerge.rounds.recovery import continuation
@@ -40,6 +42,8 @@ from fedmerge.storage.object_index import (
     UNCOMMITTED_PREFIX,
     ObjectIndex,
 )
+
+logger = logging.getLogger(__name__)
 
 
 class FederationLoss(NamedTuple):
@@ -111,6 +115,14 @@ async def recover_metadata(
     losses = [
         await _recover_federation(repository, plan, name, epoch, is_recent, used_numbers) for name in names
     ]
+    audit_pages = (await repository.list_records(AUDIT_PAGE_PREFIX, AuditPage)).values()
+    await LostChunkFinder(repository, plan).declare_losses(page.object_id for page in audit_pages)
+    if silent_names := [node.name for node in plan.list_silent_nodes() if node.may_have_replicas]:
+        logger.warning(
+            "The report assumes that %s still have their chunks. After `fedmerge cluster declare-lost`, roll "
+            "back to a version without unavailable_files",
+            ", ".join(silent_names),
+        )
     if plan.revocations and not plan.is_complete:
         log = LogContent(plan.revocations, is_original=False, superseding_epoch=0)
         await operator_recovery.apply_late_log(repository, config.name, log)
@@ -229,7 +241,9 @@ async def _recover_federation(
             ]
         if plan.snapshot.time:
             observations.append(Observation(federation, plan.snapshot.time))
-        await continuation.skip_lost_versions(repository, name, observations, used_numbers.get(federation.id))
+        sources = (used_numbers, *(report.used_numbers for report in plan.reports.values()))
+        numbers = [source[federation.id] for source in sources if federation.id in source]
+        await continuation.skip_lost_versions(repository, name, observations, numbers)
     if not plan.is_complete and not plan.ignores_logs:
         suspension = Suspension(
             position=plan.snapshot.position,

@@ -1,6 +1,9 @@
 """Fills an empty metadata store from the nodes' commit logs, and from a backup or an archive."""
 
+import asyncio
 import hashlib
+import logging
+import time
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
@@ -10,6 +13,7 @@ from pydantic import JsonValue
 from fedmerge.archive.files import Archive
 from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.archive.segments import read_metadata, read_revocations
+from fedmerge.cluster.embedded_replicas import write_replicas
 from fedmerge.cluster.etcd.creation import create_cluster
 from fedmerge.cluster.recovery.archived_objects import attach_archive
 from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY
@@ -18,12 +22,17 @@ from fedmerge.cluster.recovery.procedure import RecoveryReport, recover_metadata
 from fedmerge.cluster.recovery.used_numbers import ArchiveNumberFile, BackupNumberFile
 from fedmerge.errors import ConflictError, InvalidInputError
 from fedmerge.membership.disk import load_disk_id
-from fedmerge.metadata.backup_file import decode_backup
+from fedmerge.metadata.backup_file import decode_backup_with_chunks
 from fedmerge.metadata.sqlite import create_database
 from fedmerge.node.commit_log.follower import is_restorable
 from fedmerge.node.config import NodeConfig, SqliteConfig
 from fedmerge.protocol.archive_messages import ArchiveSettings
 from fedmerge.storage.volumes import require_volume
+
+logger = logging.getLogger(__name__)
+
+_LOG_TIMEOUT_SECONDS = 120.0  # A node that starts slowly and one that is gone look alike.
+_POLL_INTERVAL_SECONDS = 0.25
 
 
 async def restore_metadata(
@@ -33,15 +42,19 @@ async def restore_metadata(
 
     ``source_name`` selects one of the sources, also if they have diverged.
     """
-    backup = None
+    backup, chunks = None, dict[str, bytes]()
     details: dict[str, JsonValue] = {"undo_revocations": True} if undo_revocations else {}
     if path is not None:
         content = path.read_bytes()
-        backup = decode_backup(content, f"The backup {path}")
+        backup, chunks = decode_backup_with_chunks(content, f"The backup {path}")
         details["backup_digest"] = hashlib.sha256(content).hexdigest()
     elif undo_revocations:
         raise InvalidInputError("invalid_arguments", "--undo-revocations needs a backup file.")
     plan = await _prepare_restore(config, RecoveryRequest("backup", backup, source_name, undo_revocations))
+    report = plan.reports[config.name]
+    replica_names = report.replica_names | write_replicas(config, plan.snapshot, chunks)
+    reports = {**plan.reports, config.name: report.model_copy(update={"replica_names": replica_names})}
+    plan = replace(plan, reports=reports)
     async with config.create_store() as store:
         number_file = BackupNumberFile(path) if path else None
         return await recover_metadata(store, config, plan, "metadata_restored", number_file, **details)
@@ -74,11 +87,8 @@ async def _prepare_restore(config: NodeConfig, request: RecoveryRequest) -> Reco
     plan = await plan_recovery(config, request)
     require_volume(config.data_directory)
     load_disk_id(config.data_directory)  # On SQLite, the node has not yet created its new directory.
-    if not isinstance(config.metadata, SqliteConfig):
-        await create_cluster(config, plan.list_nodes())
-        if plan.missing_logs - plan.reports.keys():  # The creation has waited for the voters to start.
-            plan = await plan_recovery(config, request)
-    elif not config.metadata.path.exists():
+    lost_urls = await create_cluster(config, plan.list_nodes())
+    if isinstance(config.metadata, SqliteConfig) and not config.metadata.path.exists():
         create_database(config.metadata.path)
     async with config.create_store() as store:
         keys = [entry.key for entry in (await store.list_prefix("")).entries if is_restorable(entry.key)]
@@ -87,4 +97,26 @@ async def _prepare_restore(config: NodeConfig, request: RecoveryRequest) -> Reco
             "store_not_empty",
             "The metadata store already holds records. Restore only into voters without etcd data.",
         )
-    return plan
+    if isinstance(config.metadata, SqliteConfig) or plan.missing_logs <= plan.reports.keys():
+        return plan
+    return await _wait_for_logs(config, request, lost_urls)
+
+
+async def _wait_for_logs(config: NodeConfig, request: RecoveryRequest, lost_urls: set[str]) -> RecoveryPlan:
+    """Plan again until no node that can still start may have the only log with a confirmed commit."""
+    deadline, reported_names = time.monotonic() + _LOG_TIMEOUT_SECONDS, list[str]()
+    while True:
+        plan = replace(await plan_recovery(config, request), lost_urls=frozenset(lost_urls))
+        silent_names = [node.name for node in plan.list_silent_nodes() if node.may_have_replicas]
+        is_selected = request.ignores_logs or request.selected_name
+        if plan.is_complete or is_selected or not silent_names or time.monotonic() > deadline:
+            return plan
+        if silent_names != reported_names:
+            reported_names = silent_names
+            logger.warning(
+                "The commit logs of %s can have later changes. Start these nodes within %d s, or the restore "
+                "continues without them",
+                ", ".join(silent_names),
+                deadline - time.monotonic(),
+            )
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)

@@ -23,7 +23,7 @@ from fedmerge.protocol.archive_messages import (
     ArchiveVerificationRequest,
 )
 from fedmerge.rounds.repository import Transaction
-from fedmerge.storage.health import has_chunk_without_holder
+from fedmerge.storage.health import list_indices_without_holder
 
 _NO_CHUNKS = ChunkListing(frozenset())
 
@@ -120,12 +120,15 @@ async def _require_unneeded(
 ) -> Guard:
     """Raise if only this archive has an object, unless it is ``copied``. Return a guard for that result."""
     object_index, nodes = await node.storage.refresh_object_index(), node.membership.get_nodes_by_name()
-    count = sum(
-        object_id in object_index.offloaded
-        or has_chunk_without_holder(object_index.entries[object_id][0], nodes)
-        for object_id, chunk_count in object_index.count_archived_chunks(record.archive_id).items()
-        if not copied.has_object(object_id, chunk_count)
-    )
+
+    def is_needed(object_id: str, chunk_count: int) -> bool:
+        indices = set(copied.list_absent_indices(object_id, chunk_count))
+        if entry := object_index.entries.get(object_id):
+            indices &= list_indices_without_holder(entry.stored_object, nodes)
+            indices -= set(entry.stored_object.unarchived_indices)
+        return bool(indices)
+
+    count = sum(is_needed(*item) for item in object_index.count_archived_chunks(record.archive_id).items())
     if count:
         raise ConflictError(
             "archive_in_use",

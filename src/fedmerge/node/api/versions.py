@@ -40,7 +40,7 @@ from fedmerge.rounds.records import Federation, StoredEvaluation
 from fedmerge.rounds.repository import Transaction
 from fedmerge.rounds.retention import VersionRemovedError
 from fedmerge.rounds.review import evaluations, reviews, version_status
-from fedmerge.rounds.review.refits import find_refitting_version, is_refit_approved
+from fedmerge.rounds.review.refits import find_refitting_version, is_refit_approved, is_refit_required
 from fedmerge.rounds.versions import read_merged_version
 from fedmerge.storage.composition import needs_any_chunk
 from fedmerge.storage.read_balance import rank_holders
@@ -66,8 +66,16 @@ async def get_approved_version(call: Call) -> LatestVersion:
 
 
 async def get_best_version(call: Call) -> BestVersion:
-    number = call.federation.get_best_number()
+    federation, number = call.federation, call.federation.get_best_number()
     info = None if number is None else await _describe_version(call, number)
+    if info is not None and info.refitted_by is None:
+        source = await find_refitting_version(call.node.get_version, federation, info.number)
+        # The model has won only with a classifier that is lost.
+        if source is not None and is_refit_required(federation, source):
+            excluded_origin = 0 if source == federation.initial_refit_version else None
+            numbers = federation.list_approved_numbers()
+            number = max((n for n in numbers if federation.get_origin(n) != excluded_origin), default=None)
+            info = None if number is None else await _describe_version(call, number)
     return BestVersion(version=info, is_refitted=info is not None and info.is_refit_approved)
 
 
@@ -217,14 +225,26 @@ def get_version_number(call: Call) -> int:
 
 
 async def _require_model(call: Call, number: int) -> StoredObject:
-    """Return the model of version ``number``, unless a recovery has declared one of its chunks lost."""
+    """Return the model of version ``number``, unless one of its chunks is lost."""
     call.node.get_file_object.cache_clear()  # Another node can just have repaired the model.
     model = await call.node.get_file_object(call.federation.name, number, "model")
-    lost = {s.object_id: {*s.missing_indices} for s in model.sources or [model] if s.is_declared_lost}
-    if needs_any_chunk(model, lost):
-        message = f"A restore lost the model of version {number}. Put back a copy of it first, "
+    if _has_lost_chunk(model):
+        message = f"The model of version {number} is lost. Put back a copy of it first, "
         raise ConflictError("model_lost", message + "with `fedmerge cluster repair --from-file`.")
     return model
+
+
+def _has_lost_chunk(file: StoredObject) -> bool:
+    return needs_any_chunk(file, {item.object_id: {*item.missing_indices} for item in file.sources or [file]})
+
+
+async def _find_intact_refit(call: Call, number: int) -> int | None:
+    """Return the refitting version of ``number``, unless its classifier is lost."""
+    if (source := await find_refitting_version(call.node.get_version, call.federation, number)) is not None:
+        with suppress(NotFoundError, VersionRemovedError):
+            file = await call.node.get_file_object(call.federation.name, source, "refitted_classifier")
+            return None if _has_lost_chunk(file) else source
+    return None
 
 
 async def _send_version_file(call: Call, kind: FileKind) -> web.StreamResponse:
@@ -256,11 +276,14 @@ def _list_ranges(call: Call, stored_object: StoredObject) -> tuple[ModelRange, .
 async def _describe_version(call: Call, number: int) -> VersionInfo:
     node, name = call.node, call.federation.name
     version = await node.get_version(name, number)
-    files = {}
+    files: dict[FileKind, StoredObject] = {}
     with suppress(VersionRemovedError):  # A member that returns late still learns its upload's version.
-        files = {kind: await node.get_file_object(name, number, kind) for kind in version.object_ids}
+        files["model"] = await node.get_file_object(name, number, "model")
+        for kind in version.object_ids.keys() - files.keys():
+            with suppress(NotFoundError):  # A restore can revert a removal without the side outputs.
+                files[kind] = await node.get_file_object(name, number, kind)
     manifest, ranges = version.manifest, {kind: _list_ranges(call, file) for kind, file in files.items()}
-    source = await find_refitting_version(node.get_version, call.federation, number)
+    source = await _find_intact_refit(call, number)
     return VersionInfo(
         number=number,
         status=call.federation.get_version_status(number),

@@ -3,19 +3,20 @@
 import asyncio
 import random
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 
 from aiohttp import web
 
 from fedmerge.archive.files import Archive, format_chunk_name
+from fedmerge.archive.records import ArchiveRecord
 from fedmerge.errors import FedmergeError, IntegrityError, NotFoundError, UnavailableError
 from fedmerge.formats.schema import Schema
 from fedmerge.membership.peers import PeerClient
 from fedmerge.membership.view import Membership
 from fedmerge.node.archive.transfer_window import TransferWindow
 from fedmerge.storage.admission import MemoryBudget
-from fedmerge.storage.archived_chunks import read_archived_chunk
+from fedmerge.storage.archived_chunks import read_chunk_file
 from fedmerge.storage.records import ObjectId, StoredObject
 from fedmerge.storage.service import StorageService
 
@@ -34,6 +35,7 @@ class _ChunkRequest(Schema):
     object_id: ObjectId
     index: int
     is_verification: bool
+    is_offloading: bool = False
 
 
 class ChunkOutcome(Schema):
@@ -57,13 +59,25 @@ class ChunkTransfers:
     def add_routes(self, internal_app: web.Application) -> None:
         internal_app.router.add_post(_PATH, self._handle_request)
 
-    async def copy_object(self, archive_id: str, stored_object: StoredObject) -> None:
+    async def copy_chunks(self, archive_id: str, stored_object: StoredObject, indices: Sequence[int]) -> None:
         """Raise ``NotFoundError`` if the object was deleted."""
-        await self._request_chunks(archive_id, stored_object, is_verification=False)
+        await self._request_chunks(archive_id, stored_object, indices, is_verification=False)
 
-    async def verify_object(self, archive_id: str, stored_object: StoredObject) -> list[ChunkOutcome]:
-        """Read each archived chunk, and rewrite it if necessary and possible. Return those with a problem."""
-        outcomes = await self._request_chunks(archive_id, stored_object, is_verification=True)
+    async def verify_object(
+        self, archive_id: str, stored_object: StoredObject, is_offloading: bool = False
+    ) -> list[ChunkOutcome]:
+        """Read each archived chunk, and rewrite it if necessary and possible. Return those with a problem.
+
+        A version's file also gets its second copy, if it is offloaded or ``is_offloading``.
+        """
+        # A chunk that was lost before its copy is no fault of the archive. The storage's health reports it.
+        lost = (
+            ()
+            if is_offloading
+            else set(stored_object.unarchived_indices) & set(stored_object.missing_indices)
+        )
+        indices = [index for index in range(len(stored_object.chunks)) if index not in lost]
+        outcomes = await self._request_chunks(archive_id, stored_object, indices, True, is_offloading)
         return [outcome for outcome in outcomes if outcome.problem]
 
     async def write_chunk(
@@ -74,32 +88,40 @@ class ChunkTransfers:
         await archive.check_identity(record.identity)
         await archive.write_file(format_chunk_name(stored_object.object_id, index), payload)
         await self._undo_write_if_deleted(archive, stored_object.object_id)
-        if problem := await _find_problem(archive, stored_object, index):
-            raise IntegrityError("archive_corrupt", problem)
+        if error := await _find_error(archive, stored_object, index):
+            raise IntegrityError("archive_corrupt", error.message)
 
     async def _request_chunks(
-        self, archive_id: str, stored_object: StoredObject, is_verification: bool
+        self,
+        archive_id: str,
+        stored_object: StoredObject,
+        indices: Sequence[int],
+        is_verification: bool,
+        is_offloading: bool = False,
     ) -> list[ChunkOutcome]:
         outcomes: list[ChunkOutcome] = []
 
         async def request_chunk(index: int) -> None:
-            outcomes.append(await self._request_chunk(archive_id, stored_object, is_verification, index))
+            request = _ChunkRequest(
+                archive_id=archive_id,
+                object_id=stored_object.object_id,
+                index=index,
+                is_verification=is_verification,
+                is_offloading=is_offloading,
+            )
+            outcomes.append(await self._request_chunk(stored_object, request))
 
         window, chunks = (
             self._verification_window if is_verification else self._copy_window,
             stored_object.chunks,
         )
-        await window.run_for_each(request_chunk, range(len(chunks)), lambda index: chunks[index].size)
+        await window.run_for_each(request_chunk, indices, lambda index: chunks[index].size)
         return outcomes
 
-    async def _request_chunk(
-        self, archive_id: str, stored_object: StoredObject, is_verification: bool, index: int
-    ) -> ChunkOutcome:
+    async def _request_chunk(self, stored_object: StoredObject, request: _ChunkRequest) -> ChunkOutcome:
         """Ask the chunk's holders in turn, the least loaded first, until one succeeds."""
-        object_id, names = stored_object.object_id, self._storage.get_chunk_nodes(stored_object, index)
-        body = _ChunkRequest(
-            archive_id=archive_id, object_id=object_id, index=index, is_verification=is_verification
-        ).model_dump_json()
+        object_id, index, body = request.object_id, request.index, request.model_dump_json()
+        names = self._storage.get_chunk_nodes(stored_object, index)
         message = f"No live node holds chunk {index} of object {object_id}."
         names.sort(key=lambda name: (self._requested_bytes[name], random.random()))
         for node in filter(None, map(self._membership.get_node, names)):
@@ -127,18 +149,36 @@ class ChunkTransfers:
             self._storage.archive_source.open_archive(request.archive_id),
             self._storage.get_object(request.object_id),
         )
-        index, problem = request.index, None
+        outcome = await self._transfer_file(archive, record, stored_object, request, is_copy=False)
+        is_offloaded = request.is_offloading or stored_object.is_offloaded
+        if request.is_verification and is_offloaded and stored_object.is_version_file:
+            copy = await self._transfer_file(archive, record, stored_object, request, is_copy=True)
+            is_intact = (all if request.is_offloading else any)((outcome.is_intact, copy.is_intact))
+            return ChunkOutcome(problem=outcome.problem or copy.problem, is_intact=is_intact)
+        return outcome
 
-        async def find_problem() -> str | None:
+    async def _transfer_file(
+        self,
+        archive: Archive,
+        record: ArchiveRecord,
+        stored_object: StoredObject,
+        request: _ChunkRequest,
+        is_copy: bool,
+    ) -> ChunkOutcome:
+        """An absent second copy is written without a ``problem``, because no earlier step has written it."""
+        index, problem, is_new = request.index, None, False
+
+        async def find_error() -> FedmergeError | None:
             async with self._reserve_transfer(stored_object.chunks[index].size):
-                return await _find_problem(archive, stored_object, index)
+                return await _find_error(archive, stored_object, index, is_copy)
 
         if request.is_verification:
-            if (problem := await find_problem()) is None:
+            if (error := await find_error()) is None:
                 return ChunkOutcome()
+            problem, is_new = error.message, is_copy and isinstance(error, NotFoundError)
             if record.is_paused:
                 await archive.read_identity()  # An unmounted directory is an outage, not damage.
-                return ChunkOutcome(problem=problem, is_intact=False)
+                return ChunkOutcome(problem=None if is_new else problem, is_intact=False)
         await archive.check_identity(record.identity)
         async with self._reserve_transfer(stored_object.chunks[index].size):
             try:
@@ -147,10 +187,11 @@ class ChunkTransfers:
                 if problem is None:
                     raise
                 return ChunkOutcome(problem=problem, is_intact=False)
-            await archive.write_file(format_chunk_name(request.object_id, index), payload)
+            await archive.write_file(format_chunk_name(request.object_id, index, is_copy), payload)
             del payload
         await self._undo_write_if_deleted(archive, request.object_id)
-        return ChunkOutcome(problem=problem, is_intact=problem is None or await find_problem() is None)
+        is_intact = problem is None or await find_error() is None
+        return ChunkOutcome(problem=None if is_new and is_intact else problem, is_intact=is_intact)
 
     @asynccontextmanager
     async def _reserve_transfer(self, size: int) -> AsyncIterator[None]:
@@ -168,9 +209,11 @@ class ChunkTransfers:
             raise
 
 
-async def _find_problem(archive: Archive, stored_object: StoredObject, index: int) -> str | None:
+async def _find_error(
+    archive: Archive, stored_object: StoredObject, index: int, is_copy: bool = False
+) -> FedmergeError | None:
     try:
-        await read_archived_chunk(archive, stored_object, index)
+        await read_chunk_file(archive, stored_object, index, is_copy)
     except (IntegrityError, NotFoundError) as error:
-        return error.message
+        return error
     return None

@@ -19,9 +19,21 @@ _MAX_BATCH_COUNT = 600  # Further changes join the last batch.
 
 
 def is_pending(stored_object: StoredObject, archive_id: str) -> bool:
-    """An object with a lost chunk is never pending, because it would hide the lag of the others."""
-    is_readable = not stored_object.missing_indices and not stored_object.is_offloaded
-    return stored_object.archive_id != archive_id and is_readable
+    """A lost chunk is never pending, because it would hide the lag of the others."""
+    if stored_object.is_offloaded:
+        return False
+    if stored_object.archive_id != archive_id and not stored_object.missing_indices:
+        return True
+    return bool(list_pending_indices(stored_object, archive_id))
+
+
+def list_pending_indices(stored_object: StoredObject, archive_id: str) -> list[int]:
+    """Later versions can share the intact chunks of an object that has lost others."""
+    return [
+        index
+        for index in range(len(stored_object.chunks))
+        if not stored_object.is_archived(archive_id, index) and index not in stored_object.missing_indices
+    ]
 
 
 def _may_revoke(key: str) -> bool:

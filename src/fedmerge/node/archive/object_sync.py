@@ -13,14 +13,14 @@ from fedmerge.archive.files import OBJECT_DIRECTORY, Archive, Identity, is_objec
 from fedmerge.concurrency import run_for_each
 from fedmerge.errors import FedmergeError, NotFoundError, UnavailableError
 from fedmerge.metadata.store import Guard, MetadataStore
-from fedmerge.node.archive.held_changes import is_pending
+from fedmerge.node.archive.held_changes import is_pending, list_pending_indices
 from fedmerge.node.archive.log_shipping import LogShipper
 from fedmerge.node.archive.object_copier import ObjectCopier
 from fedmerge.node.archive.succession import ArchiveAheadError
 from fedmerge.node.context import NodeContext
 from fedmerge.rounds.keys import DELETION_PREFIX
 from fedmerge.rounds.records import Deletion
-from fedmerge.storage.health import has_chunk_without_holder
+from fedmerge.storage.health import list_indices_without_holder
 from fedmerge.storage.object_index import ObjectIndex, change_object, read_entry, recall_object
 from fedmerge.storage.records import StoredObject
 
@@ -118,8 +118,18 @@ class ObjectSynchronizer:
         object_id = stored_object.object_id
         self._present_ids.add(object_id)
         with suppress(NotFoundError):  # The object was deleted.
-            await self._node.archive_transfers.copy_object(self._archive_id, stored_object)
-            await change_object(self._store, object_id, [self._guard], archive_id=self._archive_id)
+            indices = list_pending_indices(stored_object, self._archive_id)
+            await self._node.archive_transfers.copy_chunks(self._archive_id, stored_object, indices)
+            unarchived = tuple(
+                i for i in stored_object.missing_indices if not stored_object.is_archived(self._archive_id, i)
+            )
+            await change_object(
+                self._store,
+                object_id,
+                [self._guard],
+                archive_id=self._archive_id,
+                unarchived_indices=unarchived,
+            )
 
     async def _apply_deletions(self, shipper: LogShipper) -> None:
         deletions = await self._store.list_prefix(DELETION_PREFIX, after_revision=self.erased_revision)
@@ -193,19 +203,25 @@ class ObjectSynchronizer:
         await self.object_index.refresh()
         chunk_counts = self.object_index.count_archived_chunks(self._archive_id)
         listed_ids = await self._archive.list_object_ids()
-        absent_ids = chunk_counts.keys() - listed_ids
+        absent = {key: tuple(range(chunk_counts[key])) for key in chunk_counts.keys() - listed_ids}
         if not self._refresh_time:
             listing = await self._archive.list_chunks()
-            absent_ids = {key for key, count in chunk_counts.items() if not listing.has_object(key, count)}
+            absent = {key: listing.list_absent_indices(key, count) for key, count in chunk_counts.items()}
         await self._archive.check_identity(self._identity)
         self._present_ids |= listed_ids
-        for object_id in absent_ids:
+        for object_id in filter(absent.get, absent):
             with suppress(NotFoundError):
                 stored_object = (await read_entry(self._store, object_id)).stored_object
-                if has_chunk_without_holder(stored_object, self._node.membership.get_nodes_by_name()):
+                nodes, changes = self._node.membership.get_nodes_by_name(), dict[str, object]()
+                if unheld := list_indices_without_holder(stored_object, nodes):
                     await recall_object(
                         self._store, object_id
                     )  # Repair reports it, and keeps looking for it.
+                    indices = (
+                        set(absent[object_id]).difference(unheld).union(stored_object.unarchived_indices)
+                    )
+                    changes["unarchived_indices"] = tuple(sorted(indices))
                 else:
-                    await change_object(self._store, object_id, [self._guard], archive_id=None)
+                    changes = {"archive_id": None, "unarchived_indices": ()}
+                await change_object(self._store, object_id, [self._guard], **changes)
         self._listing_time = time.monotonic()

@@ -86,7 +86,8 @@ class Offloader:
         return object_sets
 
     async def _offload_object(self, stored_object: StoredObject) -> None:
-        for outcome in await self._node.archive_transfers.verify_object(self._archive_id, stored_object):
+        transfers = self._node.archive_transfers
+        for outcome in await transfers.verify_object(self._archive_id, stored_object, is_offloading=True):
             if not outcome.is_intact:
                 raise IntegrityError("archive_corrupt", str(outcome.problem))
         object_id, writes = stored_object.object_id, []

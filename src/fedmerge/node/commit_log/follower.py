@@ -44,6 +44,8 @@ class LogFollower:
     ) -> None:
         self.revision = 0
         self.is_diverged = False
+        self.last_append: tuple[Epoch, int] | None = None  # Its revision omits unwritten lease renewals.
+        self._epoch = Epoch()
         self._store = store
         self._directory = directory
         self._on_superseded = on_superseded
@@ -83,7 +85,7 @@ class LogFollower:
     async def _compare_with_store(self) -> None:
         """Verify the log, and fetch the entries that it lacks. This needs no old revision of the store."""
         self._is_following = False
-        epoch = await self._read_epoch()
+        epoch = self._epoch = await self._read_epoch()
         content = await self._thread.run_function(self._read_index)
         if content and content.snapshot.epoch.number < epoch.number:
             if content.snapshot.epoch.cluster_id == epoch.cluster_id and (
@@ -134,6 +136,7 @@ class LogFollower:
         except IntegrityError as error:  # The next comparison replaces the log.
             raise UnavailableError("commit_log_unavailable", error.message) from error
         self._is_following, self._unwritten_lease, self.revision = True, {}, revision
+        self.last_append = self._epoch, revision
 
     def _read_index(self) -> LogContent | None:
         self._close_writer()

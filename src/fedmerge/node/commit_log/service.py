@@ -5,10 +5,11 @@ import logging
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 
 from aiohttp import web
 
-from fedmerge.concurrency import cancel_tasks, repeat_step
+from fedmerge.concurrency import BoundedThreadPool, cancel_tasks, repeat_step
 from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.membership.peers import PeerClient, UnknownRouteError
 from fedmerge.membership.records import NodeRecord
@@ -17,16 +18,21 @@ from fedmerge.metadata.batching import BatchingStore, ReadBatcher
 from fedmerge.metadata.commit_log import LogContent
 from fedmerge.metadata.snapshots import EPOCH_KEY, Epoch
 from fedmerge.node.commit_log.follower import LogFollower
+from fedmerge.node.commit_log.high_water_mark import HighWaterMark, is_log_original, write_mark
 from fedmerge.node.commit_log.peers import LOG_PATH, add_recovery_routes, get_log_directory
 from fedmerge.node.commit_log.quorum import get_required_log_count
 from fedmerge.node.config import NodeConfig
 from fedmerge.node.operators import recovery as operator_recovery
+from fedmerge.rounds.keys import FEDERATION_PREFIX
+from fedmerge.rounds.records import Federation
+from fedmerge.rounds.recovery.continuation import UsedNumber, get_highest_number
 from fedmerge.rounds.recovery.suspension import apply_late_log
 from fedmerge.rounds.repository import Repository
 
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.25
+_MARK_INTERVAL_SECONDS = 1.0
 _HEDGE_DELAY_SECONDS = 0.1
 _TIMEOUT_SECONDS = 10.0
 
@@ -48,6 +54,8 @@ class CommitLogService:
         self._follower = LogFollower(store, get_log_directory(config), self._apply_superseded_log)
         self._batcher = ReadBatcher(self._replicate_revisions)
         self._confirmed_revision = 0
+        self._mark_thread = BoundedThreadPool(1, "commit-log-mark")  # The data directory's disk can stall.
+        self._marked_append: tuple[Epoch, int] | None = None
         self._preferred_names = {config.name}  # The nodes that answered first the last time.
         self._tasks: set[asyncio.Task[object]] = set()
         membership.logged_revision = 0
@@ -59,12 +67,15 @@ class CommitLogService:
     async def start(self) -> None:
         with suppress(FedmergeError, OSError):
             await self._poll_changes()
+            await self._update_mark()  # It precedes every answer with the version numbers of a recovery.
         self._tasks.add(asyncio.create_task(repeat_step(self._poll_changes, _POLL_INTERVAL_SECONDS)))
+        self._tasks.add(asyncio.create_task(repeat_step(self._update_mark, _MARK_INTERVAL_SECONDS)))
 
     async def close(self) -> None:
         await self._batcher.close()
         await cancel_tasks(self._tasks)
         await self._follower.close()
+        self._mark_thread.close()
 
     async def wait_until_logged(self, min_revision: int = 0) -> None:
         """Return once enough nodes have logged ``min_revision``, and each record that this node has seen."""
@@ -86,6 +97,26 @@ class CommitLogService:
         self._membership.commit_log_error = (
             "The metadata store lacks commits that the log has." if self._follower.is_diverged else None
         )
+
+    async def _update_mark(self) -> None:
+        if (last_append := self._follower.last_append) is None or last_append == self._marked_append:
+            return
+        (epoch, revision), now = last_append, time.time()
+        federations = (await self._repository.list_records(FEDERATION_PREFIX, Federation)).values()
+        mark = HighWaterMark(
+            node=self._config.name,
+            cluster_id=epoch.cluster_id,
+            position=(epoch.number, revision),
+            used_numbers={
+                item.id: UsedNumber(get_highest_number(item), now)
+                for item in federations
+                if not item.is_deleted
+            },
+        )
+        with suppress(OSError):  # The storage's disk check reports a failing disk.
+            write = self._mark_thread.run_function(partial(write_mark, self._config, mark))
+            await asyncio.wait_for(write, _TIMEOUT_SECONDS)
+            self._marked_append = last_append
 
     async def _replicate_revisions(self, revisions: Sequence[int]) -> None:
         if max(revisions) <= self._confirmed_revision:
@@ -171,7 +202,8 @@ class CommitLogService:
         repository = Repository(self._store, self._repository.get_time)
         repository.actor = self._repository.actor
         epoch, logged_epoch = await repository.read_record(EPOCH_KEY) or Epoch(), content.snapshot.epoch
-        if not epoch.accepts_late_log(logged_epoch) or self._config.revocation_file.exists():
+        is_original = await asyncio.to_thread(is_log_original, self._config, content)
+        if not (is_original and epoch.accepts_late_log(logged_epoch)):
             content = content._replace(is_original=False)
         await operator_recovery.apply_late_log(repository, self._config.name, content)
         if logged_epoch.number not in epoch.abandoned_numbers or epoch.find_ancestor(logged_epoch.number):

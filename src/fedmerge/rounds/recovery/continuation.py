@@ -36,10 +36,15 @@ class Observation(NamedTuple):
 
 
 class UsedNumber(NamedTuple):
-    """An earlier restore continued a federation from ``number``, when its clock showed ``time``."""
+    """A federation had used or skipped ``number`` when the clock of a node or a restore showed ``time``."""
 
     number: int
     time: float
+
+
+def get_highest_number(federation: Federation) -> int:
+    """Return the number of the latest version, or the first one after a later range of skipped numbers."""
+    return max(federation.latest_version.number if federation.latest_version else 0, federation.get_epoch())
 
 
 async def has_lost_metadata(repository: Repository) -> bool:
@@ -58,7 +63,7 @@ async def release_recovery_hold(repository: Repository) -> bool:
 
 
 async def skip_lost_versions(
-    repository: Repository, name: str, observations: Sequence[Observation], earlier: UsedNumber | None
+    repository: Repository, name: str, observations: Sequence[Observation], used_numbers: Sequence[UsedNumber]
 ) -> None:
     """Assume at most one version per second, since the federation's creation and since each observation."""
     federation, now = await repository.read_federation(name), repository.get_time()
@@ -68,9 +73,8 @@ async def skip_lost_versions(
     # Only the clock is certain to survive. A later recovery gets a higher number, even from the same backup.
     used_number = federation.max_rounds_per_week + math.ceil(now - creation_time.timestamp())
     for observed, time in observations:
-        latest_number = observed.latest_version.number if observed.latest_version else 0
-        used_number = max(used_number, max(latest_number, observed.get_epoch()) + math.ceil(abs(now - time)))
-    if earlier is not None:  # Either clock can be wrong, so the difference can hide a week's versions.
+        used_number = max(used_number, get_highest_number(observed) + math.ceil(abs(now - time)))
+    for earlier in used_numbers:  # Either clock can be wrong, so the difference can hide a week's versions.
         margin = federation.max_rounds_per_week + math.ceil(abs(now - earlier.time))
         used_number = max(used_number, earlier.number + margin)
 

@@ -17,6 +17,7 @@ from fedmerge.rounds.administration.current_round import bound_acceptance_time, 
 from fedmerge.rounds.administration.members import read_token_table
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Federation, RoundOutcome
+from fedmerge.rounds.recovery.continuation import get_highest_number
 from fedmerge.rounds.removal.kept_versions import keep_deployable_origins
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.review import version_status
@@ -136,8 +137,7 @@ def _may_have_version(later: Snapshot, federation: Federation, min_number: int) 
     logged = later.get_record(FederationKeys(federation.name).federation)
     if logged is None or logged.is_deleted or logged.id != federation.id:
         return True
-    latest_number = logged.latest_version.number if logged.latest_version else 0
-    return max(latest_number, logged.get_epoch()) >= min_number
+    return get_highest_number(logged) >= min_number
 
 
 async def _repeat_revocations(

@@ -45,12 +45,16 @@ def approves_refit(review: Review) -> bool:
     return review.is_refit_compared and not review.is_refit_rejected
 
 
+def is_refit_required(federation: Federation, source: int) -> bool:
+    """Whether a model has won only with the classifier that version ``source`` refitted."""
+    return source in (federation.initial_refit_version, *federation.best_refit_versions.values())
+
+
 async def is_refit_approved(reader: Reader, federation: Federation, source: int | None) -> bool:
     """Whether reports have approved the classifier that version ``source`` refitted."""
     if source is None:
         return False
-    # These models are approved only with that classifier, even if its review is lost.
-    if source in (federation.initial_refit_version, *federation.best_refit_versions.values()):
+    if is_refit_required(federation, source):  # Even if its review is lost.
         return True
     review = await read_review(reader, federation.name, source)
     return review is not None and approves_refit(review)
