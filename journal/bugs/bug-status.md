@@ -51,7 +51,6 @@
 | Bug | Test |
 | --- | --- |
 | A new class displaces a look-alike without samples | `tests/merge/classifier/test_new_classes.py::test_new_class_takes_at_most_half_of_the_accuracy_of_a_nearly_identical_class` |
-| Added classes erase old ones in a small ArcFace network | No test. It takes seed 60020 of `tests.scenario`, which was not run on algorithm 5. |
 | A trained backbone forgets absent classes | `tests/torch/test_partial_rounds.py::test_ten_rounds_of_a_trained_backbone_keep_the_absent_classes_of_a_cosine_head` |
 | Absent look-alikes at the centre of the features lose their predictions | `tests/merge/classifier/test_placeholders.py::test_absent_look_alikes_at_the_center_of_the_features_keep_their_accuracy` |
 | An absent member's classes lose over 5 points | `tests/properties/test_absent_members.py::test_exclusive_classes_lose_at_most_five_points_on_average_in_three_absences` |
@@ -156,6 +155,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A late update without its base undid training](late-update-without-its-base.md)
 - [A new class took the samples of old classes that it did not resemble](new-class-takes-unrelated-samples.md)
 - [A cosine head on a frozen backbone lost up to 26 points for its confidence](cosine-rows-trade-accuracy.md)
+- [Well-separated classes of an absent member lost up to 78 points](absent-classes-leave-margin-unused.md)
 - [A frozen cosine head predicted retired classes](frozen-cosine-head-predicts-retired.md)
 - [Adapters on a large backbone were merged without a check of the features](unchecked-large-backbone.md)
 - [Ordinary faults of the archive's storage stopped it, or went unnoticed](archive-storage-faults.md)

@@ -18,7 +18,7 @@ It now draws heads with a catalog, 8-bit changes, reference inputs, zones, reten
 | Find | State |
 | --- | --- |
 | Versions of a cosine head with few classes had 0 to 58%, and predicted retired classes. | [Fixed](cosine-rows-of-few-classes.md), except for rare inputs and frozen heads. |
-| In seed 60020, the round that added four classes left one old class at 0% in the version, and that class and another at 2% in the refitted model. That had 67% against its base's 84%, and was deployed. | Open, and in docs/known-issues.md. The network has no normalisation layer, and gives up to 3% of the samples no features at all. The cause was not traced. |
+| In seed 60020, the round that added four classes left one old class at 0% in the version, and that class and another at 2% in the refitted model. That had 67% against its base's 84%, and was deployed. | [It did not recur with algorithm 5](absent-classes-leave-margin-unused.md). The network has no normalisation layer, and gives up to 3% of the samples no features at all. The cause was not traced. |
 | A round waited for the weekly limit after three exchanges, and an input was blinded without a rollback. | False alarms. A restore from the archive counts one lost round and may repeat a merge, as the manual says. The checker now knows both. |
 | An object outlasted the deleted federation. | A false alarm. It was a page of the audit log, which the scenario now identifies by its record. |
 | The operator cancelled a round, and then restored the cluster from the archive. `evidence verify` calls that round's upload `lost`, although it was rejected with `round_cancelled`. | Open. It accuses nobody, and the evidence had no signed rejection. The checker still reports it. |

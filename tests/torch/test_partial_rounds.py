@@ -5,7 +5,9 @@ from functools import cache
 import numpy as np
 import pytest
 import torch
+from torch import nn
 
+from benchmarks import class_coverage
 from benchmarks.class_coverage import (
     SCENARIOS,
     CoverageFederation,
@@ -73,6 +75,27 @@ def test_ten_rounds_keep_the_classes_without_samples(task, head, scenario):
 )
 def test_ten_rounds_of_a_trained_backbone_keep_the_absent_classes_of_a_cosine_head():
     assert_classes_are_kept("trained", "cosine", False, "25%", 10, [0])
+
+
+def create_separated_task(task):
+    centers = torch.randn(class_coverage.CLASS_COUNT, 16)
+    backbone = nn.Sequential(nn.Linear(16, 32), nn.ReLU(), nn.Linear(32, 32), nn.ReLU())
+    return backbone, 32, lambda labels: centers[labels] + 0.45 * torch.randn(len(labels), 16)
+
+
+@pytest.mark.parametrize("head", ["cosine", "arcface"])
+def test_full_steps_of_a_trained_backbone_keep_well_separated_absent_classes(head, monkeypatch):
+    monkeypatch.setattr(class_coverage, "CLASS_COUNT", 16)
+    monkeypatch.setattr(class_coverage, "create_task", create_separated_task)
+    accuracies = []
+    for seed in (200, 201, 202):
+        federation = CoverageFederation("separated", head, seed)
+        for class_count in (16, 14, 14, 14):
+            federation.run_round(torch.arange(class_count))
+        accuracies.append(federation.measure_classes(federation.start.model).numpy())
+    present, absent = np.split(np.mean(accuracies, axis=0), [14])
+    assert absent.mean() > 88
+    assert present.mean() > 98
 
 
 def test_round_without_a_quarter_of_the_classes_moves_the_backbone_as_far_as_algorithm_4():

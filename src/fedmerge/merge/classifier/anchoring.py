@@ -29,6 +29,8 @@ from fedmerge.merge.kernels.floats import dot_all, dot_rows, multiply_vector, su
 from fedmerge.merge.parallel import map_row_blocks
 
 _UNIT_SHIFT_STEP_COUNT = 4
+_MIN_MARGIN_SAMPLE_COUNT = 4
+"""With fewer, the simulated samples may include no neighbour of a class without samples."""
 _MIN_RELATIVE_SLOPE = 0.25
 _FIRST_SEARCHED_CLASS_COUNT = 2048  # It does not affect the result.
 
@@ -194,6 +196,7 @@ class Anchor:
     has_unit_rows: bool
     error_weight: float
     base_share: float
+    margin_fraction: float = 0.0
 
     def blend_head(self, head: Head, classes: GaussianClasses, parameters: ClassifierParameters) -> None:
         """Replace V in ``head`` by the published head."""
@@ -249,25 +252,34 @@ class Anchor:
     ) -> None:
         """Add one constant to their logits, with which they take about the base's share of the samples.
 
-        A reliable discriminant may leave them a lower share, or a somewhat higher one.
+        A reliable discriminant may leave them a lower share, or a somewhat higher one. If they take almost no
+        samples, they gain ``margin_fraction`` of the unused margin, because a trained backbone moves their
+        features toward those of the measured classes.
         """
         max_share = blend.absent_weight * min((1 - blend.coverage) / 2, parameters.max_reliable_share)
         shared = classes.subset.shared
         absent, measured = np.flatnonzero(self.is_absent), classes.measured_classes
 
-        def compute_shift() -> float:
+        margin_share = min(parameters.absent_share_limits[0], parameters.margin_share * (1 - blend.coverage))
+        margin_count = int(margin_share * parameters.simulated_sample_count)
+        margin_count *= margin_count >= _MIN_MARGIN_SAMPLE_COUNT
+
+        def compute_shift(margin_fraction: float) -> float:
             count = parameters.simulated_sample_count
             base_count = round(self.base_share * count)
             low, high = (int(fraction * count) for fraction in parameters.absent_share_limits)
             max_count = min(max(base_count, low, int(max_share * count)), count - 1)
             # A gap above both 0 and the last of these does not determine the shift.
             min_count = min(base_count, high) if blend.absent_weight < 1 else 0
-            gaps = simulate().compute_gaps(head, measured, absent, min_count)
+            gaps = simulate().compute_gaps(head, measured, absent, max(min_count, margin_count))
             min_shift = gaps[min_count - 1] if min_count else -np.inf
-            return float(min((1 - blend.absent_weight) * max(min_shift, 0), gaps[max_count]))
+            shift = (1 - blend.absent_weight) * max(min_shift, 0)
+            if margin_count:
+                shift = max(shift, margin_fraction * gaps[margin_count - 1])
+            return float(min(shift, gaps[max_count]))
 
         if not self.has_unit_rows:
-            head[1][absent] += shared.get_float(compute_shift)
+            head[1][absent] += shared.get_float(partial(compute_shift, self.margin_fraction))
             return
         # A row's component along its class's mean acts as its bias, so Newton steps turn the rows.
         means = (
@@ -276,8 +288,8 @@ class Anchor:
         )
         variance = dot_all(classes.whitening.root, classes.whitening.root)
         min_slopes = _MIN_RELATIVE_SLOPE * (dot_rows(means, means) + variance)
-        for _ in range(_UNIT_SHIFT_STEP_COUNT):
-            if shift := shared.get_float(compute_shift):
+        for index in range(_UNIT_SHIFT_STEP_COUNT):
+            if shift := shared.get_float(partial(compute_shift, 0.0 if index else self.margin_fraction)):
                 rows = head[0][absent]
                 tangents = means - dot_rows(rows, means).astype(np.float32)[:, None] * rows
                 steps = shift / np.maximum(dot_rows(tangents, tangents), min_slopes)
@@ -391,4 +403,7 @@ def create_anchors(
         )
     )
     row_map = RowMap(mean_row, change, classes.center, move.center)
-    return anchor, replace(anchor, read_base=lambda: row_map.map_head(read_base(), has_free_bias))
+    fraction = parameters.absent_margin_fraction * inputs.step * inputs.has_trained_backbone
+    return anchor, replace(
+        anchor, read_base=lambda: row_map.map_head(read_base(), has_free_bias), margin_fraction=fraction
+    )

@@ -1,0 +1,20 @@
+# Well-separated classes of an absent member lost up to 78 points
+
+**Found by** seed 60020 of `tests.scenario`, on algorithm 5. The classes that it adds no longer erased old ones, as they had with algorithm 4: none lost over 6 points in those rounds.
+But the exclusive class of a member that missed rounds 2 and 3 fell from 92% to 52% and 14%, while most others had 100%. The run had no violation, because its checks average over the classes.
+
+**Cause.** A backbone that is trained without a class moves its features toward the other classes. The merge kept that class's share of the simulated samples at the base's, which is 0 for
+well-separated classes. So the whole margin went to the classes that did not need it.
+
+**Fix.** In the new version, classes without samples gain half of the shift at which they would take 1% of the simulated samples, times the step. A quarter gained less on seeds 0 to 3.
+Two of 16 classes miss three rounds; seeds 200 to 205, before / after:
+
+| Head | The absent classes, from a base of 99 or 100 | The others |
+| --- | --- | --- |
+| Linear | 94.5 / 99.1 | 99.7 / 98.7 |
+| Cosine | 77.8 / 97.5 | 99.8 / 99.7 |
+| ArcFace | 69.9 / 95.3 | 99.9 / 99.8 |
+
+**Cost.** In a long absence, those classes take up to 1% of the others' samples. Nothing changes with a frozen backbone, with under 2.5% of the classes absent, or if they take that share already.
+
+**Test.** `tests/torch/test_partial_rounds.py::test_full_steps_of_a_trained_backbone_keep_well_separated_absent_classes`.
