@@ -79,13 +79,19 @@ KILLED_METHODS = {
 }
 KILL_POINTS = ["in_training", *KILLED_METHODS]
 ACCEPTED_POINTS = ["before_receipt", "after_receipt"]
+
+
+def change_settings(operator):
+    operator.change_retention(keep_inputs=1, keep_versions=5)
+    operator.add_classes(["tea"])
+    operator.change_training_config({"epoch_count": 3})
+
+
 ACTIONS = {
     "rollback": lambda operator: operator.roll_back(0, round_number=2),
-    "cancellation": lambda operator: operator.cancel_round(round_number=2),
-    "rejection": lambda operator: operator.reject_input("member-00", round_number=2),
-    "retention": lambda operator: operator.change_retention(keep_inputs=1, keep_versions=5),
-    "catalog": lambda operator: operator.add_classes(["tea"]),
-    "configuration": lambda operator: operator.change_training_config({"epoch_count": 3}),
+    "cancellation": lambda operator: operator.cancel_round(round_number=1),
+    "settings": change_settings,
+    "rejection": lambda operator: operator.reject_input("member-00", round_number=1),
 }
 # Each kill point meets each action, and each script meets each kill point and each action.
 CASES = [
@@ -93,7 +99,7 @@ CASES = [
     for point_index, point in enumerate(KILL_POINTS)
     for action_index, action in enumerate(ACTIONS)
     if action != "rejection" or point in ACCEPTED_POINTS
-] + [(train_with_trainer, "before_receipt", "rejection")]
+] + [(train_with_lightning, "before_receipt", "rejection")]
 
 
 class Job:
@@ -180,7 +186,8 @@ def test_training_is_merged_once_unless_the_operator_discards_it(
     create_federation, tmp_path, monkeypatch, train_model, point, action
 ):
     federation = ImageFederation(create_federation, tmp_path, PlainModel)
-    federation.publish_round(is_first_member_absent=True)
+    if action == "rollback":
+        federation.publish_round(is_first_member_absent=True)
     (job := Job(federation, tmp_path, train_model)).run_until_kill(point, monkeypatch)
     ACTIONS[action](federation.operator)
     is_discarded = action == "rollback" or (
@@ -195,7 +202,6 @@ def test_training_is_merged_once_after_a_restore(start_cluster, tmp_path, monkey
         (directory := tmp_path / point).mkdir()
         create_federation = partial(start_federation, cluster, directory)
         federation = ImageFederation(create_federation, directory, PlainModel)
-        federation.publish_round(is_first_member_absent=True)
         cases.append((federation, Job(federation, directory, SCRIPTS[index % len(SCRIPTS)]), point))
     run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
     for _, job, point in cases:
