@@ -14,3 +14,8 @@ operator can replace it. The command now names its federation.
 **Test.** The last two tests of tests/recovery/test_declared_losses.py.
 
 **Cost.** A recovery reads the object records of the pages and of the configuration's files.
+
+## What remains
+
+An unreadable archive still counts as a holder, and the command warns about that. It cannot tell a loss from an outage or an unmounted directory, and a rollback
+during an outage would withdraw intact versions and reject their uploads. The decision belongs to `disable --abandon-data` and `declare-lost`, which do not roll back yet.

@@ -17,6 +17,7 @@ from tests.end_to_end.test_deletion import list_stored_ids
 from tests.end_to_end.test_evidence import export_evidence
 from tests.end_to_end.test_history_pages import ROUND_COUNT, run_reviewed_rounds, wait_for_page
 from tests.known_issues.support import PromiseViolationError, check_promise
+from tests.recovery.test_lost_files import back_up_disks
 from tests.support import recovery
 from tests.support.commands import assert_command_fails
 from tests.support.federations import start_federation
@@ -138,3 +139,20 @@ def test_evidence_does_not_call_a_cancelled_upload_lost_after_a_restore(start_cl
     report = verify_evidence([export_evidence(client, tmp_path)], [client.credentials.ca_certificate])
     (outcome,) = (item.outcome for item in report.receipts if item.round == receipt.round)
     check_promise(outcome == "cancelled", f"The upload of the cancelled round has {outcome=}.")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="An outage and a loss look alike.")
+def test_restore_does_not_count_on_the_chunks_of_a_lost_archive(start_cluster, tmp_path, caplog):
+    cluster, directory = start_cluster(node_count=2), tmp_path / "archive"
+    federation = start_federation(cluster, tmp_path)
+    run_archive_command(cluster, "configure", directory.as_uri())
+    federation.run_round()
+    back_up_disks(cluster, tmp_path)
+    federation.run_round()
+    wait_until_archived(cluster)
+    for name in cluster.nodes:
+        cluster.restore_disk(name, tmp_path / name)
+    directory.rename(tmp_path / "lost")
+    number = restore_backup(cluster, tmp_path / "backup")["federations"][0]["last_kept_version"]
+    assert number == 1 or "assumes that the archive still has its chunks" in caplog.text
+    check_promise(number == 1, f"The report keeps version {number}, but only version 1 has its chunks.")

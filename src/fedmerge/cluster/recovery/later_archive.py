@@ -27,11 +27,17 @@ async def has_later_archive(snapshot: Snapshot, digest: str) -> bool:
         async with asyncio.timeout(_TIMEOUT_SECONDS):
             with closing(Archive(record.settings)) as archive:
                 latest = await segments.find_latest_segment(archive)
+                if latest is None:
+                    await archive.read_identity()  # An unmounted or deleted directory appears empty.
                 if latest is None or snapshot.epoch.continues_position(latest.position, snapshot.revision):
                     return False
                 archived, problem = await segments.read_metadata(archive)
     except (FedmergeError, TimeoutError) as error:
-        logger.warning("The recovery cannot compare its state with the archive: %s", str(error) or "timeout")
+        logger.warning(
+            "The recovery cannot compare its state with the archive: %s. The report assumes that the archive "
+            "still has its chunks. If it is lost, roll back to a version without unavailable_files",
+            str(error).rstrip(".") or "timeout",
+        )
         return False
     if archived.epoch.cluster_id != snapshot.epoch.cluster_id:
         return False
