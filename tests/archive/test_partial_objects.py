@@ -40,11 +40,14 @@ def test_restore_keeps_the_intact_chunks_of_an_object(directory_url, start_clust
     cluster, template = start_cluster(node_count=2), create_random_update(SPEC)
     write_model_file(tmp_path / "initial", base := template.tensors)
     federation = start_federation(cluster, tmp_path, spec=SPEC, initial_model=tmp_path / "initial")
-    frozen_name = max(base, key=lambda name: base[name].size)
     trained = [create_trained_update(seed, False, base, 0, template).arrays for seed in range(2)]
-    frozen = {f"weight/{frozen_name}": base[frozen_name]}
-    version = federation.run_round([Update(arrays | frozen, 100, 0) for arrays in trained])
-    object_id = read_object_ids(cluster, federation, 0)["model"]
+    frozen = {f"weight/{tensor.name}": base[tensor.name] for tensor in SPEC.tensors[:2]}
+    updates = [Update(arrays | frozen, 100, 0) for arrays in trained]
+    base_path = federation.operator.download_model(0)
+    version = federation.run_round([update.omit_unchanged_tensors(SPEC, base_path) for update in updates])
+    object_id, own_id = (read_object_ids(cluster, federation, number)["model"] for number in (0, 1))
+    for node in cluster.nodes.values():  # Version 1 shares the first layer, so it has one chunk of its own.
+        assert not (node.config.data_directory / "chunks/chunks" / f"{own_id}.1").exists()
     if location == "nodes":
         cluster.kill(*cluster.nodes)
         for node in cluster.nodes.values():
