@@ -27,13 +27,6 @@
 | A restore counts on an archive that it cannot read | `tests/known_issues/test_lost_data.py::test_restore_does_not_count_on_the_chunks_of_a_lost_archive` |
 | A restore waits only two minutes for a voter | `tests/recovery/test_diverged_sources.py::test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored` |
 
-### The objective depends on the merge's own output
-
-| Bug | Test |
-| --- | --- |
-| The objective is circular | `tests/known_issues/test_objective.py::test_objective_of_a_model_does_not_depend_on_the_extrapolation`<br>`tests/known_issues/test_objective.py::test_objective_of_a_model_does_not_depend_on_the_fitted_classifier` |
-| A sharded `weight_norm` head is rounded after the guard | No test. It was read in the code, and not reproduced. |
-
 ### Averaging and estimated class means
 
 | Bug | Test |
@@ -64,7 +57,7 @@
 
 | Bug | Test |
 | --- | --- |
-| A withheld layer is below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_two_members_train_a_hidden_layer`<br>`tests/known_issues/test_objective.py::test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs` |
+| A withheld layer is below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_two_members_train_a_hidden_layer` |
 | Blinding noise costs over 10 points | `tests/known_issues/test_small_federations.py::test_exact_repetitions_after_rollbacks_cost_at_most_ten_points` |
 
 ### Changes that no other input hides
@@ -247,6 +240,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [The classifier did not fit a fine-tuned transformer](unchecked-merged-features.md)
 - [Stores got an unreviewed classifier as approved](unreviewed-refit-served-as-approved.md)
 - [A published `weight_norm` head did not have the manifest's objective](weight-norm-objective.md)
+- [The objective held the merge's own output](circular-objective.md)
 - [Adapters that peft had widened were refused after the training](widened-adapters-lose-round.md)
 
 ## Known bugs of e9feae8

@@ -40,23 +40,72 @@ A merge of 30 inputs with three layers of width 1,024 took 6.1, 6.8 and 6.9 CPU 
 
 The rest of E is dropped, and does not go into the next starting point: that cost the classifiers at most 0.2 point in exchange 4.
 
-## What remains for promise 5
+## The objective
 
-J's targets still include t E, and its constants ρ and D. These steps remove them. None is implemented.
+Algorithm 5 has a J that holds no result of the solver, the extrapolation or the classifier's fit. [merge-method.md](../../docs/internals/merge-method.md#the-guard) defines it.
 
-1. **Score hidden layers by J₀ + P.** In `KroneckerLayer.evaluate`, take the distance from `_mean` with the trust 1, and drop `_constant`. Keep t E in
-   `compute_solution` only. Compute t after `ActivationTarget.match`, for the last iterate of a large layer's solver, from an exact evaluation.
-   The base needs a weight in J for the step s < 1 and for the negative factor; the manifest must record both.
-2. **Let the guard accept, not minimise.** A solution with t E is no longer J's minimiser, so `select_candidate` must take the solution whenever it is not
-   above the plain mean. Otherwise the aligned order picks unaligned tensors that happen to have a shorter E.
-3. **Choose the unit order without E.** Compare the two orders' minima, as today, and then require only that the published model is not above the plain unaligned
-   mean. `unaligned_objective` becomes that mean's J. Keep D out of J, but in this comparison; [the reason for D](auditable-objective.md#other-choices) still holds.
-4. **Quantise the baseline too.** A layer with ρ = 0 has no margin, so its quantised solution scores above the exact plain mean, and would be published exactly, at
-   four times the download. Compare it with `quantize_candidate` of the mean.
-5. **The classifier.** Replace the distance from V by an error on Gaussian samples of the measured classes and on probes of the absent ones. An independent
-   test's prototype preferred the plain mean in all nine class collapses, but also often with frozen features, which forgoes up to 8 points.
-6. **Withheld rows** leave both sides, and are reported; see the `xfail` in tests/known_issues/test_objective.py.
-7. **(1 - t) E in the next starting point**, only if a task needs it. It doubles the mean step's download, and the next merge must subtract it from each
-   change, or E compounds. experiments/extrapolation/compare_placements.py has that arithmetic.
+- **The guard accepts.** A solution with t E is not J's minimum, so it is kept whenever it is not above the plain mean.
+- **The unit order follows the spread**, J₀ at each order's plain mean. That was the former J's minimum, so the choice is nearly the same. Comparing the candidates' J would favour the shorter E.
+- **The base** has the weight 1 - s after a short step, which the manifest records. A noisy first layer, which moves toward the base, gives it 2 q - 1 more; an auditor computes q from the uploads.
+- **The baseline is not quantised.** The exact mean depends on nothing that the merge decides. A layer without a margin stays exact if rounding raises its term, as before.
+- **The classifier's term is multiplied by 1 + H.** The hidden layers' margins reach thousands, and would otherwise hide any error rate.
+- **A scored model's head is compared with the plain mean's on that model's backbone.** The plain mean then has the term 0 without a reference pass of its own, and only an audit runs further passes.
+
+### The classifier's estimated error
+
+The fit's transported means cannot serve: V is the best classifier for them, also where they are wrong. So a class without samples gets a probe from the base's row alone.
+I compared estimates with true accuracies in 96 rounds of `benchmarks.class_coverage` (seeds 0 and 1), for the heads of algorithms 4 and 5. No head of algorithm 5 was truly more than 2.5 points below the plain mean.
+
+| Direction of the probe | Correlation with the true loss | Largest estimated loss of algorithm 5 |
+| --- | --- | --- |
+| **The centred row, as long as the measured means' deviation** | 0.92 | 26 points; 7 or more only beside a new class |
+| The same, 1.5 times as long | 0.90 | 24 |
+| The row times the root of the features' covariance | 0.88 | 45 |
+| The row times the covariance | 0.75 | 64 |
+
+Counting the better of two probes lowered 26 to 4, but some collapses of over 50 points then had an estimate of 10 or less.
+
+**The probes' weight.** At full weight, the guard kept seed 90610 of the random federations at 31% on its stocked classes instead of 88%, to protect 21 unstocked classes of a base
+with an accuracy of 37%. So probes count times the square of that accuracy. The guard then refused no classifier in 110 rounds from pretrained bases, on seeds from 500,000.
+In 204 rounds of any kind it replaced a hidden layer's solution in 15, which changed the accuracy by -1.4 to +1.0 points.
+
+**The tolerance.** In a round of few classes, V and the plain mean are both near the base, and V is often a point or two behind. With a new class it is behind by design, since only V
+learns that class. A strict comparison would publish the plain mean there, and leave the new class at 0%. So the term counts only the excess over a tolerance.
+
+`python -m experiments.objective.score_collapses 310 311`, on seeds that served no tuning, refused the classifier of algorithm 5 in none of 108 rounds. It scored the versions of algorithm 4 as follows:
+
+| Points below the base | Above the plain mean, with a frozen backbone |
+| --- | --- |
+| Over 50 | 17 of 17 |
+| 25 to 50 | 5 of 10 |
+| 10 to 25 | 15 of 31 |
+| Under 10 | 2 of 14 |
+
+All 36 with a trained backbone lost, but their longer step suffices for that.
+
+### Accuracy and time
+
+On seed 200, which served no tuning, I merged the four recorded rounds of each task with both objectives:
+
+| Task | Deployed accuracy after exchanges 1 to 4 | With the new objective |
+| --- | --- | --- |
+| `catalog-hard` | 62.5 / 73.1 / 76.0 / 77.4 | The same bits |
+| `small-images-cnn` | 54.0 / 68.3 / 71.6 / 74.5 | The same bits |
+| `small-images-cosine` | 54.3 / 67.3 / 71.8 / 73.3 | The same bits |
+| `shelf-resnet` | 45.1 / 72.3 / 81.6 / 86.4 | The same bits |
+| `shelf-vit` | 20.8 / 45.8 / 62.4 / 69.9 | The same bits |
+| `synthetic-mlp` | 72.5 / 82.4 / 84.9 / 86.8 | The same bits |
+| `catalog-small` | 72.2 / 88.9 / 91.1 / 91.8 | The same accuracies in a whole run. One or two layers differ from exchange 3 on; in exchange 4 they are quantised, where they were exact. |
+
+The README's larger tasks were not run. A merge of 20 inputs with three layers of width up to 1,024 and 3,000 classes took 6.8 to 7.4 CPU seconds before, and 7.0 to 7.4 after.
+One of 6 inputs with 40,000 classes and 768 features took 41.7 to 42.9, and 42.1 to 43.1. A merge without a base pools the class statistics twice, and an audit runs
+the classifier's tasks again for each scored model; neither was timed.
+
+## What remains
+
+- The term misses half of the losses between 10 and 50 points among classes without samples, and so a slow decline over many rounds.
+- The history checker's own computation covers hidden layers of current, undiscounted inputs in the base's unit order, and not the classifier.
+- (1 - t) E is dropped. Putting it into the next starting point doubles the mean step's download, and the next merge must subtract it from each change, or E compounds.
+  experiments/extrapolation/compare_placements.py has that arithmetic.
 
 The first backbone from [independent starts](independent-starts.md) already has a term that holds no fitted value.

@@ -8,6 +8,7 @@ from fedmerge.client import OperatorClient
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS
 from fedmerge.merge.api import OldBase
+from tests.history import objective
 from tests.history.checker import list_manifests, list_receipts
 from tests.history.http_client import HttpClient
 from tests.history.record import OPERATOR
@@ -97,4 +98,6 @@ def _merge_offline(history):
             settings=MergeSettings(importance=settings.importance, realignment_count=REALIGNMENT_COUNT),
         )
         history.record_fact(OPERATOR, "merge_offline", describe_merge_result(result), version=number)
-        models[number] = result.tensors
+        models[number], base = result.tensors, models.get(number - 1)
+        if base and settings.is_fine_tuned and objective.is_covered(manifest, updates, result.input_reports):
+            objective.record_hidden_terms(history, manifest, settings.spec, updates, base, result.tensors)

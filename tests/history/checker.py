@@ -19,6 +19,7 @@ _EXPECTED_SDK_ERRORS = {
     },
     "wait_for_version": {"rejected_by_operator"},
 }
+_OBJECTIVE_TOLERANCE = 1e-3
 _NINE_DIGITS = re.compile(r"(?<![\w.])[0-9]{9}(?![\w.])")
 _HEXADECIMAL_ID = re.compile(r"\b[0-9a-f]{32}\b")
 
@@ -261,6 +262,15 @@ def check_objective(history):
     for number, manifest in list_manifests(history).items():
         if manifest["inputs"] and not manifest["objective"] <= manifest["unaligned_objective"]:
             yield f"Version {number} has a higher objective than the unaligned merge"
+    for event in history.list_answers("compute_objective"):  # See objective.py.
+        manifest, terms = list_manifests(history)[number := event.arguments["version"]], event.result["terms"]
+        if any(not term <= (1 + _OBJECTIVE_TOLERANCE) * mean_term for term, mean_term in terms):
+            yield f"Version {number} has a layer above the plain mean of the uploads: {terms}"
+        for index, field in enumerate(("objective", "unaligned_objective")):
+            total = sum(pair[index] for pair in terms)
+            excess = manifest[field] - total  # The classifier's term, which is 0 for a fitted one.
+            if (abs(excess) if event.result["is_complete"] else -excess) > _OBJECTIVE_TOLERANCE * total:
+                yield f"Version {number} has the {field} {manifest[field]}; the uploads give {total}"
 
 
 def _check_missing_members(history):

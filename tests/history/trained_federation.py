@@ -18,7 +18,7 @@ import fedmerge.torch
 from fedmerge.client.repeated_changes import RepeatedChanges
 from fedmerge.formats.digest import compute_file_digest
 from fedmerge.merge.api import OldBase
-from tests.history import checker
+from tests.history import checker, objective
 from tests.history.audit import describe_merge_result, read_final_uploads, read_version
 from tests.history.holds import Hold
 from tests.history.http_client import HttpClient
@@ -159,6 +159,7 @@ class TrainedFederation:
             result = self._merge_inputs(manifest)
             self.history.record_fact(OPERATOR, "merge_offline", describe_merge_result(result), version=number)
             assert result.model_objectives == (manifest.objective,), "the objective of the downloaded model"
+            self._compute_objective(manifest.model_dump(mode="json"), result.input_reports)
         elif (source := manifest.restores_version) is not None:
             self._depths[number] = self._depths[source]
             result = {"model_digest": compute_file_digest(self._get_path(source))}
@@ -186,6 +187,16 @@ class TrainedFederation:
             "objective": checker.check_objective,
         }
         return checker.check_history(self.history, checks)
+
+    def _compute_objective(self, manifest, reports):
+        updates = [self._updates[item["digest"]] for item in manifest["inputs"]]
+        if objective.is_covered(manifest, updates, reports):
+            paths = (self._get_path(manifest[field]) for field in ("base_version", "version"))
+            models, spec = (
+                map(safetensors.numpy.load_file, paths),
+                self.operator.get_spec(manifest["spec_digest"]),
+            )
+            objective.record_hidden_terms(self.history, manifest, spec, updates, *models, True)
 
     def _merge_inputs(self, manifest):
         """Every late input has its base, so a merge that has omitted one gets another digest."""

@@ -1,20 +1,22 @@
-"""Promise 5 holds only for an objective whose targets are the merge's own output."""
+"""Promise 5: the objective holds no output of the merge, and a version is not above the plain mean."""
 
 import copy
+from functools import partial
 
 import numpy as np
 import pytest
 import torch
 from torch import nn
 
+from benchmarks.class_coverage import CLASS_COUNT, CoverageFederation
 from fedmerge import Update, merge_updates
 from fedmerge.merge.averaging import kronecker
 from fedmerge.merge.classifier import layer as classifier_layer
 from fedmerge.torch import create_update, derive_spec, load_model
 from fedmerge.torch.model.state import copy_model_arrays
-from tests.known_issues.support import PromiseViolationError, check_promise
+from tests.known_issues.support import check_promise
 from tests.merge.averaging.support import create_linear_spec, stack_arrays
-from tests.merge.averaging.test_extrapolation import EQUAL_SHARES, create_round, merge_with_base
+from tests.merge.averaging.test_extrapolation import EQUAL_SHARES, create_round
 from tests.merge.averaging.test_kronecker import DenseLayer, fold_tensors
 from tests.merge.classifier.support import GaussianFederation
 
@@ -29,19 +31,26 @@ def test_version_scores_no_worse_on_the_uploaded_weights_than_their_importance_w
     check_promise(objective <= 1.001 * mean_objective, f"{objective=:.3g}, {mean_objective=:.3g}")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="The objective omits rows that promise 7 withholds."
-)
-def test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs():
-    spec = create_linear_spec(has_bias=False)
+@pytest.mark.parametrize("changing_count", [1, 2, 3])
+def test_row_minimizes_the_objective_of_the_uploaded_inputs_or_is_withheld_openly(changing_count):
+    """Promise 7 forbids publishing a row that fewer than three members changed."""
+    spec, is_withheld = create_linear_spec(has_bias=False), changing_count < 3
     members, base = create_round(spec, "diagonal")
-    for member in members[1:]:
+    for member in members[changing_count:]:
         member["weight/weight"][0] = base["weight"][0]
     fisher, values = (stack_arrays(members, f"{prefix}/weight") for prefix in ("fisher", "weight"))
-    expected = np.average(values, axis=0, weights=fisher / fisher.mean(axis=(1, 2), keepdims=True) + 0.01)
-    errors = np.abs(merge_with_base(spec, members, base)["weight"] - expected).max(axis=1)
-    assert errors[1:].max() < 1e-5
-    check_promise(errors[0] < 1e-5, f"Row 0 differs from the importance-weighted mean by {errors[0]:.3g}.")
+    weights = fisher / fisher.mean(axis=(1, 2), keepdims=True) + 0.01
+    updates = [Update(member, 10_000) for member in members]
+    result, rows = merge_updates(spec, updates, base_model=base), slice(int(is_withheld), None)
+    expected, published = np.average(values, axis=0, weights=weights), result.tensors["weight"]
+    np.testing.assert_allclose(published[rows], expected[rows], atol=1e-5)
+    assert np.array_equal(published[0], base["weight"][0]) == is_withheld
+    objective = (weights * np.square(values - expected))[:, rows].sum() / 3
+    assert [result.objective, result.unaligned_objective] == pytest.approx([objective] * 2, rel=1e-5)
+    assert result.manifest_fields["withheld_code"] == ("rare_change" if is_withheld else None)
+    for index, update in enumerate(updates):
+        is_reported = is_withheld and index < changing_count
+        assert result.input_reports[update.digest].withheld_names == ("weight",) * is_reported
 
 
 def compute_squared_error(model, batch):
@@ -103,10 +112,11 @@ def test_published_weight_norm_head_has_the_objective_of_its_manifest():
 
 
 def score_base(federation, updates):
-    return federation.merge_updates(updates, scored_models=[federation.base]).model_objectives
+    """The negated base is far above the plain mean, so its term is not 0."""
+    models = [federation.base, {name: -array for name, array in federation.base.items()}]
+    return federation.merge_updates(updates, scored_models=models).model_objectives
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="The targets hold the extrapolation.")
 def test_objective_of_a_model_does_not_depend_on_the_extrapolation(monkeypatch):
     spec, compute_extrapolation = create_linear_spec((24, 30)), kronecker.compute_extrapolation
     members, base = create_round(spec)
@@ -119,11 +129,12 @@ def test_objective_of_a_model_does_not_depend_on_the_extrapolation(monkeypatch):
     check_promise(scores[0] == scores[1], f"The base has the objectives {scores}.")
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="The term holds the discriminant.")
 def test_objective_of_a_model_does_not_depend_on_the_fitted_classifier(monkeypatch):
     federation, compute_discriminant = GaussianFederation(), classifier_layer.compute_discriminant
-    updates = federation.create_updates()
+    federation.run_round()
+    updates = federation.create_updates(federation.classes[50:])
     expected = score_base(federation, updates)
+    assert expected[1] > 0
     monkeypatch.setattr(
         classifier_layer,
         "compute_discriminant",
@@ -131,3 +142,17 @@ def test_objective_of_a_model_does_not_depend_on_the_fitted_classifier(monkeypat
     )
     scores = score_base(federation, updates), expected
     check_promise(scores[0] == scores[1], f"The base has the objectives {scores}.")
+
+
+def test_objective_of_a_classifier_does_not_depend_on_the_merged_backbone(monkeypatch):
+    torch.set_num_threads(1)
+    federation = CoverageFederation("trained", "linear", seed=0)
+    federation.pretrain_model(classes := torch.arange(CLASS_COUNT))
+    start, updates = federation.start, federation.create_updates(classes)
+    name = start.spec.classifier_head.weight
+    model = dict(start.model) | {name: np.roll(start.model[name], 1, axis=0)}
+    merge = partial(merge_updates, start.spec, updates, base_model=start.model, scored_models=[model])
+    expected = merge().model_objectives
+    monkeypatch.setattr(kronecker.KroneckerLayer, "compute_solution", kronecker.KroneckerLayer.compute_mean)
+    scores = merge().model_objectives, expected
+    check_promise(scores[0] == scores[1], f"One model has the objectives {scores}.")

@@ -9,7 +9,8 @@ from fedmerge import InvalidInputError, Update, create_mlp_spec, merge_updates
 from fedmerge.merge.averaging.kronecker import KroneckerLayer
 from fedmerge.merge.classifier import component
 from fedmerge.merge.permutation import permute_tensor
-from tests.merge.averaging.support import create_batch_norm_spec
+from tests.merge.averaging import support
+from tests.merge.averaging.support import create_batch_norm_spec, create_linear_spec
 from tests.merge.averaging.test_extrapolation import EQUAL_SHARES, create_round, limit_step
 from tests.merge.averaging.test_kronecker import DenseLayer, fold_tensors
 from tests.merge.classifier.support import GaussianFederation
@@ -50,7 +51,7 @@ class ManualTerm:
     """One layer's term. ``plain_mean`` is the guard's baseline."""
 
     def __init__(self, layer, base, members):
-        self.layer, self.trust, self.extrapolation, self.gain = layer, 1, 0, 0
+        self.layer, self.trust, self.extrapolation, self.offset = layer, 1, 0, 0
         self.weights = np.array([read_matrix(member, layer, "weight/") for member in members])
         if f"fisher/{layer.weight}" in members[0]:
             fishers = np.array([read_matrix(member, layer, "fisher/") for member in members])
@@ -89,7 +90,7 @@ class ManualTerm:
         gradient = np.einsum("kij,kj->i", hessians, differences.reshape(len(SHARES), -1))
         offset = np.linalg.solve(hessians.sum(axis=0), gradient).reshape(base.shape)
         self.trust = int((importance * offset**2).sum() <= 2 * (importance * differences**2).sum())
-        self.gain = self.sum_squared_norms(differences) - self.sum_squared_norms(differences - offset)
+        self.offset = offset
         mean = moment[-1]
         covariance = moment - np.outer(mean, mean)
         inverse = np.linalg.inv(np.eye(len(mean)) + covariance / covariance.diagonal().mean())
@@ -106,10 +107,10 @@ class ManualTerm:
         return np.einsum("k,ki,kij,kj", SHARES, vectors, self.hessians, vectors)
 
     def evaluate(self, model):
-        matrix, norm = read_matrix(model, self.layer), self.sum_squared_norms
-        targets, mean_target = self.weights + self.extrapolation, self.plain_mean + self.extrapolation
-        shrinkage = norm(matrix - mean_target) + norm(mean_target - targets)
-        return self.trust * norm(matrix - targets) + (1 - self.trust) * shrinkage + self.trust**2 * self.gain
+        return self.sum_squared_norms(read_matrix(model, self.layer) - self.weights)
+
+    def compute_solution(self):
+        return self.plain_mean + self.trust * self.offset + self.extrapolation
 
 
 def perturb_tensor(model, name, deviation, seed=0):
@@ -132,10 +133,40 @@ def test_every_reported_objective_is_that_of_the_manual(importance, is_parallel,
     result = merge_members(base, members, scored_models=[published, *others])
     expected = [sum(term.evaluate(model) for term in terms) for model in (mean, published, *others)]
     assert [result.mean_objective, *result.model_objectives] == pytest.approx(expected, rel=2e-3)
-    assert result.objective == result.unaligned_objective == result.model_objectives[0]
+    assert result.objective == result.model_objectives[0]
     assert result.objective == pytest.approx(expected[1], rel=1e-5)
-    assert result.objective <= result.mean_objective
-    assert result.objective < min(result.model_objectives[1:])
+    assert result.objective <= result.mean_objective == result.unaligned_objective
+    if importance == "diagonal":
+        assert result.objective < min(result.model_objectives[1:])
+    for term in terms[:-1]:  # With an extrapolation, the solution is not the minimum.
+        np.testing.assert_allclose(read_matrix(published, term.layer), term.compute_solution(), atol=1e-3)
+
+
+def test_base_counts_as_an_input_of_a_first_layer_whose_change_is_mostly_noise():
+    spec = create_linear_spec()
+    members, base = create_round(spec)
+    base["weight"] = 0.9 * base["weight"]
+    changes = np.array([member["weight/weight"] - base["weight"] for member in members])
+    noise_share = min(changes.var(axis=0, ddof=1).sum() / 3 / np.square(changes.mean(axis=0)).sum(), 1)
+    assert noise_share > 0.5
+    result = merge_updates(spec, [Update(member, 64) for member in members], base_model=base)
+    dense = DenseLayer(members, EQUAL_SHARES, has_base=True)
+    base_matrix = np.c_[base["weight"], dense.compute_mean()[:, -1]]
+    expected = [
+        dense.evaluate(matrix) + (2 * noise_share - 1) * dense.evaluate(matrix, [base_matrix] * 3)
+        for matrix in (fold_tensors(result.tensors), dense.compute_mean())
+    ]
+    assert [result.objective, result.unaligned_objective] == pytest.approx(expected, rel=1e-4)
+    assert result.objective < result.unaligned_objective
+
+
+def test_guard_publishes_the_plain_mean_instead_of_an_extrapolation_beyond_the_uploads():
+    spec = create_linear_spec((24, 30))
+    members, base = create_round(spec)
+    base["weight"] = base["weight"] - np.float32(0.25)
+    result = support.merge_members(spec, members, [10_000] * 3, base, 5, limits_extrapolation=False)
+    expected = DenseLayer(members, EQUAL_SHARES, has_base=True).compute_mean()
+    np.testing.assert_allclose(fold_tensors(result.tensors), expected, atol=1e-5)
 
 
 @pytest.mark.parametrize("is_unaligned_model", [False, True])
@@ -190,13 +221,13 @@ def test_guard_publishes_the_plain_mean_instead_of_a_faulty_solution(monkeypatch
         np.testing.assert_allclose(read_matrix(result.tensors, layer), expected, atol=1e-5)
 
 
-def test_fitted_classifier_has_a_distance_and_a_predicted_error():
+def test_fitted_classifier_of_algorithm_4_has_a_distance_and_a_predicted_error():
     federation = GaussianFederation()
     updates = federation.create_updates()
-    published = federation.merge_updates(updates).tensors
+    published = federation.merge_updates(updates, algorithm_version=4).tensors
     models = [{name: factor * array for name, array in published.items()} for factor in (1, 3, -1, 0)]
     models += [perturb_tensor(published, name, 0.01, seed) for name in published for seed in range(3)]
-    result = federation.merge_updates(updates, scored_models=models)
+    result = federation.merge_updates(updates, scored_models=models, algorithm_version=4)
     error = result.objective / 4
     assert 0 < error < 0.25
     expected = [4 * error, 1 / 2 + 4 * error, 1 + 4 * (1 - error), 1 + 4 / 2]
@@ -205,12 +236,13 @@ def test_fitted_classifier_has_a_distance_and_a_predicted_error():
 
 
 def test_guard_publishes_the_plain_mean_instead_of_a_faulty_discriminant(monkeypatch):
-    federation, term_type = GaussianFederation(), component.FittedClassifier
+    federation, term_type = GaussianFederation(), component.ScoredClassifier
 
     def create_faulty_term(inputs, layer, discriminant, *arguments):
         return term_type(inputs, layer, {name: -array for name, array in discriminant.items()}, *arguments)
 
-    monkeypatch.setattr(component, "FittedClassifier", create_faulty_term)
+    federation.run_round()
+    monkeypatch.setattr(component, "ScoredClassifier", create_faulty_term)
     result = federation.merge_updates(updates := federation.create_updates())
     assert result.objective == result.mean_objective
     for name, array in result.tensors.items():

@@ -1,6 +1,7 @@
 """The outlier stage, on fabricated members: the base plus noise, with statistics of Gaussian classes."""
 
 import itertools
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -97,7 +98,8 @@ def compute_weight_factor_range(update, peers, rank=None):
 
 
 def assert_none_is_discounted(updates, **arguments):
-    assert set(merge_members(updates, **arguments).input_reports.values()) == {InputReport()}
+    reports = merge_members(updates, **arguments).input_reports.values()
+    assert {replace(report, withheld_names=()) for report in reports} == {InputReport()}
 
 
 def assert_rejected(faulty_updates, peers, code, **arguments):

@@ -73,3 +73,9 @@ def test_features_with_two_dominant_directions_match_the_plain_mean():
 @pytest.mark.parametrize(("seed", "round_count"), [(135231, 3), (135254, 4)])
 def test_a_member_that_learns_most_by_its_rate_or_its_steps_is_not_suppressed(seed, round_count):
     assert run_rounds(seed, round_count)[1] <= MAX_ACCURACY_DEFICIT
+
+
+def test_guard_does_not_prefer_the_unstocked_classes_of_an_inaccurate_base_to_the_stocked_ones():
+    """The base and the plain mean have an accuracy of 0.31."""
+    federation, _ = run_rounds(90610, 1)
+    assert federation.compute_accuracy(federation.models[1]) > 0.6

@@ -149,6 +149,7 @@ def compute_objectives(
     pairs = (
         (objective, manifest.objective),
         (result.unaligned_objective, manifest.unaligned_objective),
+        (result.base_weight, manifest.base_weight),
         (objective, min(objective, limit)),
     )
     matches = all(
@@ -162,7 +163,12 @@ def compute_objectives(
         **dict(zip(["model_objective"], model_objectives, strict=False)),
         "matches": matches,
     }
-    print_result(document, as_json)
+    withheld = [
+        {"member": item.member, "tensor_names": list(report.withheld_names)}
+        for item in manifest.inputs
+        if (report := result.input_reports.get(item.digest)) and report.withheld_names
+    ]
+    print_result(document | ({"withheld_changes": withheld} if withheld else {}), as_json)
     if not matches:
         print_error(
             "objective_mismatch",

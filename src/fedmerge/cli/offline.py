@@ -55,13 +55,22 @@ def _parse_old_base(text: str) -> tuple[int, "OldBase"]:
     return int(match[1]), OldBase(int(match[2]), match[3] or None)
 
 
-def _list_discounts(update_paths: list[Path], result: "MergeResult") -> list[dict[str, object]]:
+def _describe_reports(update_paths: list[Path], result: "MergeResult") -> dict[str, list[dict[str, object]]]:
+    """Return the ``discounts`` and the ``withheld_changes``, if there are any."""
+    from fedmerge.formats.manifest import RARE_CHANGE_CODE
     from fedmerge.formats.update import Update
 
-    if all(report.weight_factor == 1 for report in result.input_reports.values()):
-        return []  # Finding a file's report hashes the file again.
-    reports = ((path, result.input_reports[Update.load(path).digest]) for path in update_paths)
-    return [{"update": str(path), **asdict(report)} for path, report in reports if report.weight_factor < 1]
+    if all(item.weight_factor == 1 and not item.withheld_names for item in result.input_reports.values()):
+        return {}  # Finding a file's report hashes the file again.
+    document: dict[str, list[dict[str, object]]] = {}
+    for path in update_paths:
+        fields = {"update": str(path), **asdict(result.input_reports[Update.load(path).digest])}
+        if names := fields.pop("withheld_names"):
+            change = {"update": str(path), "code": RARE_CHANGE_CODE, "tensor_names": list(names)}
+            document.setdefault("withheld_changes", []).append(dict(change))
+        if fields["weight_factor"] != 1:
+            document.setdefault("discounts", []).append(fields)
+    return document
 
 
 @app.command("merge")
@@ -137,9 +146,8 @@ def merge_files(
         "unaligned_objective": result.unaligned_objective,
         "aligned": result.aligned,
     }
-    if discounts := _list_discounts(update_paths, result):
-        document["discounts"] = discounts
-    print_result(document, as_json)
+    document |= {"base_weight": result.base_weight} if result.base_weight else {}
+    print_result(document | _describe_reports(update_paths, result), as_json)
 
 
 @app.command("inspect")

@@ -9,6 +9,9 @@ from fedmerge.formats.schema import Digest, Identifier, Schema, StoredDocument, 
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.side_outputs import FileKind
 
+RARE_CHANGE_CODE = "rare_change"
+"""Fewer than three inputs changed a row of a hidden layer, so the merge kept the base's."""
+
 
 class ManifestInput(Schema):
     member: Identifier
@@ -31,7 +34,8 @@ class Manifest(StoredDocument):
     ``mean_step_digest`` and ``refitted_classifier_digest`` are the SHA-256 of the merge's side outputs, if it
     has them. The refitted classifier belongs to the model ``base_digest``, not to ``model_digest``.
     ``model_change_digest`` is that of the side output from which a holder of the base builds the model.
-    ``noise_variance`` is that of the merge request.
+    ``noise_variance`` is that of the merge request. The base counts in the objective as one more input with
+    ``base_weight``. ``withheld_code`` is the reason for which the merge left out some rows of its inputs.
 
     The first version after a loss of metadata has ``first_lost_version``. The numbers from there to its own
     belong to no version of this chain.
@@ -65,6 +69,8 @@ class Manifest(StoredDocument):
     rejected_uploads: tuple[ManifestRejection, ...] = ()
     objective: float | None = None
     unaligned_objective: float | None = None
+    base_weight: float = Field(default=0.0, ge=0, le=1, exclude_if=lambda value: not value)
+    withheld_code: str | None = Field(default=None, exclude_if=lambda value: value is None)
     aligned: bool = False
     settings: MergeSettings
     algorithm_version: int

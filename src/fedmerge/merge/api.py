@@ -9,7 +9,7 @@ from typing import Any
 
 from fedmerge.errors import IntegrityError, InvalidInputError
 from fedmerge.formats.digest import DescriptorSummary
-from fedmerge.formats.manifest import Manifest
+from fedmerge.formats.manifest import RARE_CHANGE_CODE, Manifest
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.merge_request import MergeRequest, ModelReference, RequestInput
 from fedmerge.formats.model_file import ModelArrays
@@ -64,12 +64,14 @@ class OldBase:
 
 @dataclass(frozen=True, eq=False)
 class MergeResult:
-    """The merged model. ``aligned`` says whether the aligned candidate had the lower objective.
+    """The merged model. ``aligned`` says whether the guard chose the aligned candidate.
 
     ``input_reports`` has an entry for the digest of each update. ``mean_step`` and ``refitted_classifier``
     are None if the merge has none. ``refitted_classifier.apply_to(base_model)`` gives the refitted base.
     ``omitted_names`` are the tensors that every update omitted. From algorithm 4 on, ``mean_objective`` is
     the objective of the inputs' plain unaligned mean, and ``model_objectives`` has that of each scored model.
+    From algorithm 5 on, ``unaligned_objective`` equals ``mean_objective``, and the base counts in the
+    objective as one more input with ``base_weight``, beside updates that share the rest.
     """
 
     tensors: ModelArrays
@@ -84,6 +86,7 @@ class MergeResult:
     input_scale: float | None = None
     model_objectives: tuple[float, ...] = ()
     model_change: TensorFile | None = None
+    base_weight: float = 0.0
 
     @property
     def side_outputs(self) -> dict[SideOutputKind, TensorFile]:
@@ -97,11 +100,14 @@ class MergeResult:
     @property
     def manifest_fields(self) -> dict[str, object]:
         """What a manifest records about the merge, besides the digests of ``files``."""
+        has_withheld_rows = any(report.withheld_names for report in self.input_reports.values())
         return {
             "objective": self.objective,
             "unaligned_objective": self.unaligned_objective,
             "aligned": self.aligned,
             "input_scale": self.input_scale,
+            "base_weight": self.base_weight,
+            "withheld_code": RARE_CHANGE_CODE if has_withheld_rows else None,
         }
 
     @cached_property
@@ -142,6 +148,7 @@ def create_merge_result(graph: TaskGraph, results: Mapping[str, Arrays]) -> Merg
         omitted_names=frozenset(compress(graph.output_keys, summary.get("is_omitted", ()))),
         input_scale=float(summary["input_scale"]) if "input_scale" in summary else None,
         mean_objective=float(summary["mean_objective"]) if "mean_objective" in summary else None,
+        base_weight=float(summary.get("base_weight", 0.0)),
         model_objectives=tuple(map(float, summary.get("model_objectives", ()))),
     )
 

@@ -5,6 +5,7 @@
 
 <c> is a component. If no unit moved, the aligned and rescored tasks are skipped, and publishing does not wait
 for the guard. A layer that every input omits has no candidates: its publish task copies the base.
+A scored model gets its own copy of the classifier's tasks, which measure the features of its own backbone.
 The classifier of a large catalog has the tasks of ``sharding/tasks.py``, and is published in blocks.
 """
 
@@ -37,7 +38,7 @@ from fedmerge.merge.classifier.late_statistics import build_late_tasks
 from fedmerge.merge.classifier.layer import list_discriminant_reads, supports_discriminant
 from fedmerge.merge.classifier.prediction import ERRORS_PREFIX
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TaskGraph, TensorReference
-from fedmerge.merge.guard import ComponentGuard, apply_guard, collect_objectives
+from fedmerge.merge.guard import ComponentGuard, apply_guard, collect_objectives, join_model_objectives
 from fedmerge.merge.importance import has_kronecker_factors
 from fedmerge.merge.independent_starts.tasks import create_backbone_fit
 from fedmerge.merge.mean_step import list_mean_step_tensors, select_mean_step
@@ -104,13 +105,24 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
                 reference_tasks = _build_reference_tasks(measurement, check, outlier_key, candidate_keys)
             other_names = list(candidate_keys if reference_tasks else ())
             preparer = InputPreparer(plan, rules, alignment, outlier_key, component, other_names, bool(fit))
-            tasks += [*reference_tasks, *_build_scoring_tasks(preparer, rules, reference_tasks)]
+            scoring_tasks = _build_scoring_tasks(preparer, rules, reference_tasks)
+            term_keys = [scoring_tasks[-1].key]
+            for index in plan.scored_indices if reference_tasks and rules.parameters.scores_uploads else ():
+                own = replace(component, name=f"{component.name}/model{index}")
+                preparer = InputPreparer(plan, rules, alignment, outlier_key, own, other_names)
+                passes = _build_reference_tasks(measurement, check, outlier_key, candidate_keys, index)
+                tasks += [*passes, *_build_scoring_tasks(preparer, rules, passes)]
+                term_keys.append(tasks[-1].key)
+            tasks += [*reference_tasks, *scoring_tasks]
+            if len(term_keys) > 1:
+                function = partial(join_model_objectives, term_keys)
+                tasks.append(Task(f"{term_keys[0]}/models", function, dependencies=tuple(term_keys)))
             objective_keys.append(tasks[-1].key)
         if is_omitted:
             reads = _list_model_reads([BASE_INDEX], component)
             output_tasks.append(Task(publish_key, partial(_copy_base_tensors, sources), reads))
             continue
-        keys = tasks[-1].dependencies[:2] + (fit.list_candidate_keys(component) if fit else ())
+        keys = scoring_tasks[-1].dependencies[:2] + (fit.list_candidate_keys(component) if fit else ())
         for key, select in _list_outputs(plan, component, sources, has_change).items():
             parts = _build_output_tasks(plan, component, key, select, keys)
             if parts[0].key != key:
@@ -119,7 +131,7 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
             side_keys[key.partition("/")[0]].append(key)
         candidate_keys |= dict.fromkeys(component.tensor_names, keys)
     objective_keys = fit.replace_objective_keys(objective_keys) if fit else objective_keys
-    function = partial(apply_guard, plan, outlier_key, objective_keys)
+    function = partial(apply_guard, plan, rules.parameters.scores_uploads, outlier_key, objective_keys)
     tasks.append(Task(GUARD_KEY, function, dependencies=(*objective_keys, outlier_key)))
     choice = Task(CHOICE_KEY, lambda context: {})
     if alignment.tasks:
@@ -145,15 +157,23 @@ def _build_reference_tasks(
     check: PredictionCheck | None,
     outlier_key: str,
     candidate_keys: Mapping[str, Sequence[str]],
+    scored_index: int | None = None,
 ) -> list[Task]:
-    """``candidate_keys`` has the unaligned and any aligned candidate of each merged hidden tensor."""
+    """``candidate_keys`` has the unaligned and any aligned candidate of each merged hidden tensor.
+
+    With a ``scored_index``, the tasks measure that model instead of the candidates.
+    """
     unaligned = {name: keys[:1] for name, keys in candidate_keys.items()}
     aligned = {name: keys[::-1] for name, keys in candidate_keys.items()}
     candidates = [("unaligned", unaligned, None), ("aligned", aligned, MOVED_KEY)]
     tasks = []
     for order, keys, condition_key in candidates[: 1 + (aligned != unaligned)]:
-        tasks += measurement.build_candidate_tasks(order, keys, condition_key) if measurement else []
-        tasks += check.build_candidate_tasks(order, keys, outlier_key, condition_key) if check else []
+        name, sources = order, dict[str, int | Sequence[str]](keys)
+        if scored_index is not None:
+            name, stage = f"{order}/model{scored_index}", measurement or check
+            sources = dict.fromkeys(stage.tensor_names if stage else (), scored_index)
+        tasks += measurement.build_candidate_tasks(name, sources, condition_key) if measurement else []
+        tasks += check.build_candidate_tasks(name, sources, outlier_key, condition_key) if check else []
     return tasks
 
 

@@ -58,12 +58,14 @@ class InputReport:
     """What the merge did with one input. Only that input's member and the operator may read it.
 
     ``weight_factor``, in [0, 1], multiplied the input's share; a value below 1 means that the input looked
-    faulty. A rejected input has the factor 0, a ``rejection_code`` and a ``message``.
+    faulty. A rejected input has the factor 0, a ``rejection_code`` and a ``message``. ``withheld_names`` are
+    the tensors with rows whose change was left out, because fewer than three inputs changed them.
     """
 
     weight_factor: float = 1.0
     rejection_code: str | None = None
     message: str | None = None
+    withheld_names: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)

@@ -1,11 +1,13 @@
 """The guard: the functions of the tasks that score models on the objective J, and select the best.
 
 A model's J is the lower of two sums over the components: against the inputs in the unaligned unit order, and
-in the aligned one. A sum is additive, so each order's *candidate* takes the best proposal for every
-component. The proposals of both orders include the plain mean, so the better candidate is never worse.
+in the aligned one. Each order's *candidate* takes a component's solution unless that scores above the plain
+mean of either order, and then the best proposal. A sum is additive, so at least one candidate is no worse
+than the plain unaligned mean.
 
 A result's ``objectives`` are the terms of these models, in the task's order: the aligned candidate, the
-unaligned candidate, the plain unaligned mean, and then each of ``MergePlan.scored_indices``.
+unaligned candidate, the plain unaligned mean, and then each of ``MergePlan.scored_indices``. Its
+``spread`` is that of ``Term.compute_spread``.
 """
 
 import math
@@ -20,10 +22,11 @@ from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.graph import Arrays, MergePlan, TaskContext
 from fedmerge.merge.mean_step import compute_mean_step
-from fedmerge.merge.objective import ComponentObjective
+from fedmerge.merge.objective import RELATIVE_KEY, ComponentObjective
 from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.preparation import InputPreparer
 from fedmerge.merge.quantized_outputs import quantize_candidate
+from fedmerge.merge.withheld_inputs import WITHHELD_KEY
 
 MEAN_PREFIX = "plain_mean/"
 
@@ -53,7 +56,7 @@ class ComponentGuard:
             unaligned = context.get_result(unaligned_key)
             proposals += [self._get_tensors(unaligned, prefix) for prefix in (WEIGHT_PREFIX, MEAN_PREFIX)]
         values = [objective.evaluate_proposal(tensors) for tensors in proposals]
-        index = min(range(len(values)), key=values.__getitem__)
+        index = select_proposal(inputs, values)
         self.check_range(inputs, proposals[index], values)
         tensors, changes = quantize_candidate(inputs.plan, context, proposals[index])
         if not changes or not (value := objective.evaluate(tensors)) <= min(values[1], values[-1]):
@@ -65,6 +68,8 @@ class ComponentGuard:
         )
         return {
             "objectives": np.array(objectives),
+            **objective.describe_term(),
+            **self.preparer.report_withheld_changes(context, inputs),
             **{WEIGHT_PREFIX + name: a for name, a in (tensors | objective.side_tensors).items()},
             **changes,
             **{MEAN_PREFIX + name: array for name, array in proposals[1].items() if needs_mean},
@@ -97,8 +102,15 @@ class ComponentGuard:
             )
 
 
+def select_proposal(inputs: AlignedInputs, values: Sequence[float]) -> int:
+    """``values`` are the terms of the solution, of the plain mean, and of any unaligned proposals."""
+    if inputs.parameters.scores_uploads and values[0] <= min(values[1], values[-1]):
+        return 0
+    return min(range(len(values)), key=values.__getitem__)
+
+
 def collect_objectives(keys: Sequence[str], context: TaskContext) -> Arrays:
-    """Return one component's ``objectives`` (orders, models).
+    """Return one component's ``objectives`` (orders, models) and any ``spreads`` (orders,).
 
     ``keys`` name its unaligned candidate and, if units can move, the aligned one and its unaligned score.
     """
@@ -106,22 +118,54 @@ def collect_objectives(keys: Sequence[str], context: TaskContext) -> Arrays:
     objectives = np.array([unaligned["objectives"]] * 2)
     if any(others):
         objectives[1], objectives[0, 0] = others[0]["objectives"], others[1]["objective"]
-    return {"objectives": objectives}
+    if "spread" not in unaligned:
+        return {"objectives": objectives}
+    aligned = others[0] if any(others) else unaligned
+    result = {"objectives": objectives, "spreads": np.array([unaligned["spread"], aligned["spread"]])}
+    for order, candidate in enumerate((unaligned, aligned)):
+        result |= {f"{WITHHELD_KEY}/{order}": candidate[WITHHELD_KEY]} if WITHHELD_KEY in candidate else {}
+    return result | {key: unaligned[key] for key in [RELATIVE_KEY] if key in unaligned}
 
 
-def apply_guard(plan: MergePlan, outlier_key: str, keys: Sequence[str], context: TaskContext) -> Arrays:
-    """Return the merge's summary. The aligned candidate is chosen only if its J is strictly lower."""
-    terms = [context.get_result(key)["objectives"] for key in keys]
+def join_model_objectives(keys: Sequence[str], context: TaskContext) -> Arrays:
+    """Return the result of ``keys[0]``, with each scored model's terms from its own one of the other keys."""
+    result, *others = map(context.get_result, keys)
+    objectives = result["objectives"].copy()
+    for model, other in enumerate(others, objectives.shape[1] - len(others)):
+        objectives[:, model] = other["objectives"][:, model]
+    return {**result, "objectives": objectives}
+
+
+def apply_guard(
+    plan: MergePlan, scores_uploads: bool, outlier_key: str, keys: Sequence[str], context: TaskContext
+) -> Arrays:
+    """Return the merge's summary.
+
+    If neither candidate is above the plain mean, the order with the lower spread is chosen, because their J
+    differs mostly by their extrapolations. Otherwise, and in algorithm 4, the lower J is chosen.
+    """
+    results = list(map(context.get_result, keys))
+    # The margins of the hidden layers must not hide a classifier that is worse than the plain mean.
+    scale = 1 + math.fsum(result["objectives"][0, 2] for result in results if RELATIVE_KEY not in result)
+    terms = [result["objectives"] * (scale if RELATIVE_KEY in result else 1) for result in results]
     aligned, unaligned, mean, *scored = (
         min(math.fsum(term[order, model] for term in terms) for order in range(2))
         for model in range(3 + len(plan.scored_indices))
     )
+    is_aligned = aligned < unaligned
+    if scores_uploads and max(aligned, unaligned) <= mean:
+        spreads = [math.fsum(result["spreads"][order] for result in results) for order in range(2)]
+        is_aligned = spreads[1] < spreads[0]
+    outliers, key = context.get_result(outlier_key), f"{WITHHELD_KEY}/{int(is_aligned)}"
+    withheld = [result[key] for result in results if key in result]
     return {
-        "objective": np.array(min(aligned, unaligned)),
-        "unaligned_objective": np.array(unaligned),
+        **({WITHHELD_KEY: np.concatenate(withheld)} if withheld else {}),
+        **({"base_weight": np.array(1 - outliers["step"])} if scores_uploads and plan.has_base else {}),
+        "objective": np.array(aligned if is_aligned else unaligned),
+        "unaligned_objective": np.array(mean if scores_uploads else unaligned),
         "mean_objective": np.array(mean),
         "model_objectives": np.array(scored),
-        "aligned": np.array(aligned < unaligned),
+        "aligned": np.array(is_aligned),
         "is_omitted": np.array([is_omitted_by_all(plan, [tensor.name]) for tensor in plan.spec.tensors]),
-        **context.get_result(outlier_key),
+        **outliers,
     }

@@ -12,10 +12,14 @@ from fedmerge.merge.averaging.component_term import AveragedComponent
 from fedmerge.merge.averaging.components import Component
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.component import create_classifier_term
+from fedmerge.merge.classifier.estimated_error import ScoredClassifier
 from fedmerge.merge.classifier.heads import round_as_stored
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.graph import Arrays
 from fedmerge.merge.term import Term
+
+RELATIVE_KEY = "is_relative"
+"""It marks a term without a unit. J multiplies that by 1 plus the plain mean's other terms."""
 
 
 class ComponentObjective:
@@ -36,6 +40,13 @@ class ComponentObjective:
     def compute_mean(self) -> Arrays:
         return self._convert_dtypes(self._term.compute_mean())
 
+    def describe_term(self) -> Arrays:
+        """Return the ``spread``, and ``RELATIVE_KEY`` if it applies; nothing in algorithm 4."""
+        if not self._inputs.parameters.scores_uploads:
+            return {}
+        spread = {"spread": np.array(self._term.compute_spread() + self._inputs.withheld_mismatch)}
+        return spread | ({RELATIVE_KEY: np.array(True)} if isinstance(self._term, ScoredClassifier) else {})
+
     def evaluate_proposal(self, tensors: Arrays) -> float:
         """Return the term for ``tensors`` as they would be published. A frozen head keeps the base's bits."""
         is_frozen = self._inputs.has_frozen_weight
@@ -46,8 +57,9 @@ class ComponentObjective:
         tensors = dict(tensors)
         for name in set(self._names).intersection(self._inputs.plan.spec.class_tensor_names):
             if (rows := self._unscored_classes).size:
+                source = self.compute_mean() if self._inputs.parameters.scores_uploads else self.solution
                 tensors[name] = tensors[name].copy()
-                tensors[name][rows] = self.solution[name][rows]
+                tensors[name][rows] = source[name][rows]
         return self._term.evaluate(tensors) + self._inputs.withheld_mismatch
 
     @cached_property

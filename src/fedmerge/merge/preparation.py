@@ -22,6 +22,7 @@ from fedmerge.merge.rules import MergeRules
 from fedmerge.merge.shares import compute_size_weights, normalize_weights
 from fedmerge.merge.step import scale_changes
 from fedmerge.merge.subset import SubsetContext, select_inputs
+from fedmerge.merge.withheld_inputs import find_withheld_changes
 
 STABLE_FEATURES_KEY = "has_stable_features"
 
@@ -101,6 +102,16 @@ class InputPreparer:
         inputs = replace(inputs, context=stored.context, permutations=[common] * len(indices))
         inputs = self._hide_changes(self._resolve_bases(inputs, factors))
         return replace(inputs, withheld_mismatch=measure_withheld_mismatch(inputs, stored))
+
+    def report_withheld_changes(self, context: TaskContext, inputs: AlignedInputs) -> Arrays:
+        """Return the result of ``find_withheld_changes`` for ``inputs``, which ``read_inputs`` returned."""
+        if not inputs.parameters.scores_uploads or not any(m.any() for m in inputs.withheld_rows.values()):
+            return {}
+        outliers, indices = context.get_result(self.outlier_key), self._list_accepted_inputs(context)
+        stored = read_accepted_inputs(self.plan, self._rules.parameters, outliers, context)
+        stored = replace(stored, permutations=inputs.permutations)
+        rebased = self._resolve_bases(stored, outliers["weight_factors"][indices].tolist())
+        return find_withheld_changes(rebased, inputs.withheld_rows, indices)
 
     def _resolve_bases(self, inputs: AlignedInputs, weight_factors: Sequence[float]) -> AlignedInputs:
         """Add the views that combine an input with a base's values, and so depend on its permutations."""

@@ -15,4 +15,7 @@ class Term(Protocol):
         """Return the plain importance-weighted mean of the inputs."""
 
     def compute_solution(self) -> Arrays:
-        """Return tensors that minimise the term, or nearly so."""
+        """Return the tensors that the merge proposes. The guard compares them with the plain mean."""
+
+    def compute_spread(self) -> float:
+        """Return how much the inputs disagree in their unit order, in the units of the term."""

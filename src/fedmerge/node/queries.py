@@ -146,6 +146,7 @@ async def _read_federation_overview(node: NodeContext, name: str) -> FederationO
     merged_numbers = [version.version for version in versions if version.input_count]
     merge = (await node.get_version(name, merged_numbers[-1])).manifest if merged_numbers else None
     outcomes = await node.repository.list_records(FederationKeys(name).outcome_prefix, RoundOutcome)
+    outcome = outcomes.get(str(federation.last_published_round), RoundOutcome())
     try:
         catalog, is_spec_unavailable = await _read_catalog_overview(node, federation), False
     except UnavailableError as error:
@@ -161,7 +162,8 @@ async def _read_federation_overview(node: NodeContext, name: str) -> FederationO
         earlier_rejections=await _read_earlier_rejections(node, federation),
         missing_members=merge.missing_members if merge else (),
         carried_members=tuple(item.member for item in merge.carried_inputs) if merge else (),
-        discounts=outcomes.get(str(federation.last_published_round), RoundOutcome()).discounts,
+        discounts=outcome.discounts,
+        withheld_changes=outcome.withheld_changes,
         cancelled_rounds=await _read_cancelled_rounds(node, name, outcomes),
         catalog=catalog,
         is_spec_unavailable=is_spec_unavailable,

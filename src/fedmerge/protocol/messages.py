@@ -153,6 +153,18 @@ class RejectedUpload(Schema):
     had_receipt: bool | None = None
 
 
+class WithheldChange(StoredRecord):
+    """A merge left out the member's change of some rows in ``tensor_count`` tensors, for the reason ``code``.
+
+    ``tensor_names`` has the first of them. Only the member and the operator get it.
+    """
+
+    member: Identifier
+    code: str
+    tensor_count: int
+    tensor_names: tuple[str, ...]
+
+
 class Discount(StoredRecord):
     """The merge of ``round`` multiplied the share of an update by ``weight_factor``, which is below 0.5.
 
@@ -259,6 +271,7 @@ class UploadStatus(Schema):
     version: int | None = None
     reason: ErrorDetail | None = None
     discount: Discount | None = None
+    withheld_change: WithheldChange | None = None
     chunks: tuple[ChunkTarget, ...] = ()
 
     def raise_if_rejected(self) -> Self:

@@ -21,6 +21,7 @@ from fedmerge.protocol.messages import (
     RejectedUpload,
     RoundStatus,
     VersionStatus,
+    WithheldChange,
 )
 from fedmerge.protocol.node_messages import FaultTolerance
 from fedmerge.protocol.public_address import PublicAddress
@@ -353,8 +354,8 @@ class CatalogOverview(Schema):
 class FederationOverview(Schema):
     """``earlier_rejections`` are those of the previous round and of the last merged one.
 
-    ``missing_members``, ``carried_members`` and ``discounts`` are those of the last merge, and
-    ``cancelled_rounds`` the last five. ``catalog`` is null for a spec without a classifier.
+    ``missing_members``, ``carried_members``, ``discounts`` and ``withheld_changes`` are those of the last
+    merge, and ``cancelled_rounds`` the last five. ``catalog`` is null for a spec without a classifier.
     """
 
     federation: FederationInfo
@@ -366,6 +367,7 @@ class FederationOverview(Schema):
     missing_members: tuple[Identifier, ...] = ()
     carried_members: tuple[Identifier, ...] = ()
     discounts: tuple[Discount, ...] = ()
+    withheld_changes: tuple[WithheldChange, ...] = ()
     cancelled_rounds: tuple[CancelledRound, ...] = ()
     catalog: CatalogOverview | None = None
     best_version: int | None = None

@@ -218,12 +218,14 @@ def create_manifest(federation: Federation, model_digest: str, now: float, **fie
     successor = _get_successor_number(federation)
     number = dict(federation.lost_version_ranges).get(successor, successor)
     new_fields = (
+        "base_weight",
         "carried_inputs",
         "input_scale",
         "mean_step_digest",
         "model_change_digest",
         "refitted_classifier_digest",
         "noise_variance",
+        "withheld_code",
     )
     has_new_fields = any(map(fields.get, new_fields)) or number != successor
     defaults = {

@@ -4,10 +4,11 @@ import asyncio
 import uuid
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
+from fedmerge.formats.manifest import RARE_CHANGE_CODE
 from fedmerge.formats.merge_request import MergeRequest
 from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS, FileKind
 from fedmerge.merge.graph import InputReport
-from fedmerge.protocol.messages import Discount, ErrorDetail
+from fedmerge.protocol.messages import Discount, ErrorDetail, WithheldChange
 from fedmerge.rounds import lifecycle, merge_requests, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import (
@@ -24,6 +25,7 @@ from fedmerge.storage.object_index import build_commit
 from fedmerge.storage.records import StoredFile
 
 _MAX_REJECTIONS_PER_TRANSACTION = 100
+_MAX_WITHHELD_NAME_COUNT = 2048  # Of all members together. It bounds the size of a round's outcome.
 _MIN_UNREPORTED_WEIGHT_FACTOR = 0.5
 
 
@@ -247,9 +249,9 @@ async def publish_version(
     for activity_id in (seal_id, format_early_activity_id(current.number)):
         transaction.delete_record(keys.get_attempts_key(activity_id))
     discounts = _list_discounts(request, reports, current.number)
-    transaction.put_record(
-        keys.get_outcome_key(current.number), RoundOutcome(version=manifest.version, discounts=discounts)
-    )
+    withheld = _list_withheld_changes(request, reports)
+    outcome = RoundOutcome(version=manifest.version, discounts=discounts, withheld_changes=withheld)
+    transaction.put_record(keys.get_outcome_key(current.number), outcome)
     transaction.add_event(
         "version_published",
         federation_name,
@@ -261,6 +263,25 @@ async def publish_version(
     acceptance_time = await uploads.read_last_acceptance_time(transaction, federation)
     published = lifecycle.publish_round(federation, manifest, acceptance_time or now, now)
     transaction.put_federation(federation, published.model_copy(update={"discounts": discounts}))
+
+
+def _list_withheld_changes(
+    request: MergeRequest, reports: Mapping[str, InputReport]
+) -> tuple[WithheldChange, ...]:
+    names = {
+        item.member: report.withheld_names
+        for item in request.inputs
+        if (report := reports.get(item.digest)) and report.withheld_names
+    }
+    return tuple(
+        WithheldChange(
+            member=member,
+            code=RARE_CHANGE_CODE,
+            tensor_count=len(items),
+            tensor_names=items[: _MAX_WITHHELD_NAME_COUNT // len(names)],
+        )
+        for member, items in sorted(names.items())
+    )
 
 
 def _list_discounts(

@@ -10,7 +10,7 @@ from fedmerge.formats.reference import ReferenceInputs
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.formats.settings import MergeSettings
 from fedmerge.formats.side_outputs import SIDE_OUTPUT_KINDS, FileKind
-from fedmerge.protocol.messages import Discount, ErrorDetail, Evaluation, MergeProgress
+from fedmerge.protocol.messages import Discount, ErrorDetail, Evaluation, MergeProgress, WithheldChange
 from fedmerge.rounds.member_roster import MemberRoster
 from fedmerge.rounds.version_state import VersionState
 from fedmerge.storage.records import FileLayout
@@ -194,6 +194,7 @@ class RoundOutcome(StoredRecord):
     version: int | None = None
     reason: ErrorDetail | None = None
     discounts: tuple[Discount, ...] = ()
+    withheld_changes: tuple[WithheldChange, ...] = Field(default=(), exclude_if=lambda items: not items)
 
 
 class PendingRejections(StoredRecord):

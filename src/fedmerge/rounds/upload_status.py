@@ -55,9 +55,9 @@ async def resolve_upload(reader: Reader, federation: Federation, upload: Upload)
         reason = outcome.reason or describe_closed_round(upload.round)
         return status.model_copy(update={"state": "rejected", "reason": reason})
     discount = next((item for item in outcome.discounts if item.member == upload.member), None)
-    return status.model_copy(
-        update={"state": "published", "receipt": receipt, "version": outcome.version, "discount": discount}
-    )
+    withheld = next((item for item in outcome.withheld_changes if item.member == upload.member), None)
+    fields = {"version": outcome.version, "discount": discount, "withheld_change": withheld}
+    return status.model_copy(update={"state": "published", "receipt": receipt, **fields})
 
 
 def _create_not_found_error(upload_id: str) -> NotFoundError:

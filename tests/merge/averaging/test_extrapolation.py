@@ -32,9 +32,9 @@ def merge_with_base(spec, members, base, sample_count=10_000):
 
 
 def merge_without_limit(spec, members, base, sample_count=10_000):
-    """The limit cancels the step's factor, so only this merge shows it."""
+    """The limit cancels the step's factor, so only this merge shows it. The guard would refuse the result."""
     arguments = spec, members, [sample_count] * 3, base, NEWEST_ALGORITHM_VERSION
-    return merge_members(*arguments, limits_extrapolation=False).tensors
+    return merge_members(*arguments, limits_extrapolation=False, scores_uploads=False).tensors
 
 
 def extrapolate_weight(weight, base_weight, moment, factor=1.0):

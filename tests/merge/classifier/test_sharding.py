@@ -286,3 +286,21 @@ def test_a_published_weight_norm_head_has_the_recorded_objective(enable_sharding
     result = merge_updates(spec, updates, base_model=base)
     scored = merge_updates(spec, updates, base_model=base, scored_models=[result.tensors])
     assert scored.model_objectives == (result.objective,)
+
+
+@pytest.mark.parametrize("is_trained", [False, True])
+def test_an_unfitted_weight_norm_head_has_the_recorded_objective(enable_sharding, is_trained):
+    """Class statistics of one class determine no discriminant."""
+    federation = create_trained_federation(has_bias=False)
+    federation.create_updates = lambda: [federation.create_update(federation.classes[:1]) for _ in range(4)]
+    spec, base, updates = convert_head(federation, HeadSpec(weight="weight", magnitude="magnitude"), "BF16")
+    for index, update in enumerate(updates):
+        factors = 1 + is_trained * federation.generator.normal(0, 0.3, base["weight"].shape)
+        tensors = {"weight/weight": (base["weight"] * factors).astype(base["weight"].dtype)}
+        updates[index] = change_arrays(update, (tensors | {"weight/magnitude": base["magnitude"]}).get)
+    enable_sharding()
+    result = merge_updates(spec, updates, base_model=base)
+    assert result.refitted_classifier is None
+    assert np.array_equal(result.tensors["weight"], base["weight"]) != is_trained
+    scored = merge_updates(spec, updates, base_model=base, scored_models=[result.tensors])
+    assert scored.model_objectives == (result.objective,)

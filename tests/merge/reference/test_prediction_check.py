@@ -4,7 +4,7 @@ Each member's network computes the base's features, but the mean of their weight
 first round of a pretrained transformer. No feature map shows that shift.
 """
 
-from functools import cache
+from functools import cache, partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -145,3 +145,12 @@ def test_late_input_does_not_prevent_the_check():
     late = fedmerge.Update(first.arrays, first.sample_count, 0, first.base_digest)
     trained = SimpleNamespace(**vars(trained) | {"updates": [late, *others]})
     assert merge_round(trained, old_bases={0: OldBase(1, trained.base)}).accuracy > 0.95
+
+
+def test_checked_version_has_its_objective_whichever_other_models_are_scored(has_uploaded_features):
+    trained = create_round(nn.Identity, 1.0, True, has_uploaded_features)
+    merge = partial(merge_updates, trained.spec, trained.updates, base_model=trained.base, **trained.file)
+    first = merge(scored_models=[trained.base])
+    result = merge(scored_models=[first.tensors, trained.base])
+    assert result.model_objectives == (first.objective, *first.model_objectives)
+    assert result.objective <= result.mean_objective < result.model_objectives[1]

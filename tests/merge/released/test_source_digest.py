@@ -9,7 +9,7 @@ from pathlib import Path
 from fedmerge.merge import released
 
 SOURCE_DIGEST = "cc424aa03203b01b5ecb8582d37e0be011d3cccdd1392bced7b1b0e021795d81"
-ALGORITHM_4_SOURCE_DIGEST = "1e012d64a757f4439ddfc3896cda5472032ea154d109948356e8bf5c39360dd1"
+ALGORITHM_4_SOURCE_DIGEST = "18b3d3f838cdbb4135e4064d8444e9022005111150aa62c674faa2d090ca8c5e"
 
 
 def compute_source_digest(is_algorithm_4=False):

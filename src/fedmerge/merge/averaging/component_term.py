@@ -55,6 +55,9 @@ class AveragedComponent:
     def evaluate(self, tensors: Arrays) -> float:
         return math.fsum(term.evaluate(tensors) for term in self._terms)
 
+    def compute_spread(self) -> float:
+        return math.fsum(term.compute_spread() for term in self._terms)
+
     def compute_mean(self) -> Arrays:
         if self._mean is None:
             self._mean = self._complete_tensors([term.compute_mean() for term in self._terms])
@@ -104,3 +107,6 @@ class _FrozenLayer:
         return self._tensors
 
     compute_solution = compute_mean
+
+    def compute_spread(self) -> float:
+        return 0.0

@@ -112,6 +112,9 @@ class DiagonalLayer:
 
     compute_solution = compute_mean
 
+    def compute_spread(self) -> float:
+        return math.fsum(value for _, value in self._scored_means.values())
+
 
 def compute_weighted_mean(inputs: AlignedInputs, name: str) -> Array:
     """Return Σ n_k w_k of a floating-point tensor, as a float64 matrix."""

@@ -1,18 +1,17 @@
 """The term of J of one layer with Kronecker importance, for W = [weight, bias] with its BatchNorm folded in:
 
-    ρ Σ n_k ‖W - T_k‖²_k + (1 - ρ) Σ n_k (‖W - T‖²_k + ‖T - T_k‖²_k) + ρ² D + the activation penalty
+    Σ n_k (‖W - W_k‖²_k + β ‖W - B‖²_k) + the activation penalty
 
-with ‖X‖²_k = tr(G_k X A_k Xᵀ). The *targets* T_k and T are the inputs and their plain mean, each plus the
-extrapolation, as far as the uploads admit it. The *trust* ρ falls from 1 if the first sum's minimum lies far
-outside the inputs, or fits their noise. D is what that minimum gains over T. Without it, a worse unit order
-could score lower, since it spreads the inputs, which raises ρ, and lets one matrix fit their unrelated
-factors. A layer without corrections has only the first sum.
+with ‖X‖²_k = tr(G_k X A_k Xᵀ). B has the base's weight, and β is 0 unless the inputs' changes are mostly
+noise. The term holds no result of the solver. The solution is not its minimum: the *trust* ρ shortens the
+solver's offset from the plain mean, and the extrapolation uses the margin that remains below that mean.
 """
 
 import numpy as np
 
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.spec import LayerSpec
+from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.activation_scale import ActivationTarget
 from fedmerge.merge.averaging.extrapolation import (
     compute_admissible_fraction,
@@ -24,7 +23,7 @@ from fedmerge.merge.averaging.folding import FoldedLayer
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.averaging.layer_factors import LayerFactors
 from fedmerge.merge.averaging.solver import KroneckerObjective, subtract_matrices
-from fedmerge.merge.graph import Arrays
+from fedmerge.merge.graph import BASE_INDEX, Arrays
 from fedmerge.merge.kernels.floats import dot_rows, sum_rows
 
 
@@ -69,13 +68,12 @@ class KroneckerLayer:
         removes_classes = has_shared_base and batch_norm is not None and inputs.has_single_classes
         self._trust *= 0 if removes_classes else 1 - noise_share
         self._offset *= np.float32(self._trust)
-        self._target = self._mean
-        self._constant = self._trust * self._objective.compute_gain(self._offset) if is_hidden else 0.0
+        self._target, self._is_hidden = self._mean, is_hidden
+        self._base_weight = max(2 * noise_share - 1, 0.0)
         has_activation_term = (
             is_hidden and parameters.activation_scale and (batch_norm or not has_shared_base)
         )
         self._activations = self._pool_activations() if has_activation_term and not removes_classes else None
-        self._mean_value: float | None = None
         if has_shared_base:
             factor = parameters.extrapolation_factor * (1 - 2 * noise_share) / damping_factor
             self._target = compute_extrapolation(
@@ -86,11 +84,25 @@ class KroneckerLayer:
             self._target += self._mean
 
     def evaluate(self, tensors: Arrays) -> float:
-        matrix = self._folded.fold_tensors(tensors)
-        if self._mean_value is not None and np.array_equal(matrix, self._mean):
-            return self._mean_value
+        matrix, objective = self._folded.fold_tensors(tensors), self._objective
+        if not self._parameters.scores_uploads:
+            return self._evaluate_targets(matrix)
+        value = objective.evaluate(subtract_matrices(matrix, self._mean), 1.0) + self._compute_penalty(matrix)
+        if self._base_weight:
+            name = str(self._layer.weight)
+            base = {name: self._inputs.context.read_tensor(BASE_INDEX, WEIGHT_PREFIX + name)}
+            difference = subtract_matrices(matrix, self._folded.fold_tensors(self.compute_mean() | base))
+            value += self._base_weight * objective.compute_squared_norm(difference)
+        return value
+
+    def _evaluate_targets(self, matrix: Array) -> float:
+        """Return the term of algorithm 4, whose targets include the extrapolation and the trust."""
+        constant = self._trust * self._objective.compute_gain(self._offset) if self._is_hidden else 0.0
         value = self._objective.evaluate(subtract_matrices(matrix, self._target), self._trust)
-        return self._constant + value + self._compute_penalty(matrix)
+        return constant + value + self._compute_penalty(matrix)
+
+    def compute_spread(self) -> float:
+        return self._objective.center_value
 
     def compute_mean(self) -> Arrays:
         return self._folded.unfold(self._mean, self._factors.pooled_moments.mean)
@@ -117,11 +129,7 @@ class KroneckerLayer:
         objective, trust, penalty = self._objective, self._trust, self._compute_penalty(self._mean)
         curvature, gain = objective.compute_squared_norm(extrapolation), objective.compute_gain(extrapolation)
         margin = (2 - trust) * objective.compute_gain(self._offset) + penalty
-        fraction = compute_admissible_fraction(curvature, (1 - trust) * gain, margin)
-        extrapolation *= np.float32(fraction)
-        # The guard scores the plain mean, which would otherwise repeat the product with H.
-        distance = fraction * (fraction * curvature + 2 * trust * gain)
-        self._mean_value = self._constant + max(objective.center_value + distance, 0.0) + penalty
+        extrapolation *= np.float32(compute_admissible_fraction(curvature, (1 - trust) * gain, margin))
 
     def _project_member(self, index: int) -> tuple[Array, Array]:
         """Return W_k V_kᵀ and U_k W_k, and record the member's output statistics from the same products."""

@@ -9,6 +9,9 @@ class AveragingParameters:
     """journal/design/merge-accuracy.md has their measurements."""
 
     align: bool = True
+    scores_uploads: bool = True
+    """Whether J holds no output of the merge, and the guard accepts a solution that is not above the plain
+    mean. Otherwise, as in algorithm 4, the solution is J's target, and the guard minimises J."""
 
     diagonal_damping: float = 0.01
     batch_norm_source_damping: float = 1.0

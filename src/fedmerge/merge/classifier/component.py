@@ -10,6 +10,7 @@ from fedmerge.merge.averaging.component_term import AveragedComponent
 from fedmerge.merge.averaging.components import Component, ComponentPart
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.blocks import has_large_catalog
+from fedmerge.merge.classifier.estimated_error import ErrorEstimator, ScoredClassifier
 from fedmerge.merge.classifier.layer import (
     PooledStatistics,
     add_feature_move,
@@ -20,7 +21,7 @@ from fedmerge.merge.classifier.layer import (
     pool_statistics,
     read_catalog_rows,
 )
-from fedmerge.merge.classifier.measurement import read_measured_inputs
+from fedmerge.merge.classifier.measurement import map_own_statistics, read_measured_inputs
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.plain_mean import assemble_mean, list_mean_parts
 from fedmerge.merge.classifier.pooled_arrays import (
@@ -29,6 +30,7 @@ from fedmerge.merge.classifier.pooled_arrays import (
     encode_coordinates,
     encode_matrices,
 )
+from fedmerge.merge.classifier.pooling import InputStatistics
 from fedmerge.merge.classifier.subset import ClassSubset, SharedValues
 from fedmerge.merge.classifier.term import FittedClassifier
 from fedmerge.merge.classifier.trained_rows import list_row_parts
@@ -106,26 +108,46 @@ def _read_pooled_statistics(
     return pool_statistics(inputs, layer, groups, class_count, SharedValues(), parameters) if groups else None
 
 
+def _create_first_estimator(
+    inputs: AlignedInputs, groups: list[list[InputStatistics]], parameters: ClassifierParameters
+) -> ErrorEstimator | None:
+    """Return the estimator of a merge without a base; None in algorithm 4."""
+    if not inputs.parameters.scores_uploads:
+        return None
+    shape = (inputs.plan.spec.class_count, inputs.plan.spec.feature_count)
+    pooled = PooledStatistics(pool_whitened_means(groups, shape, SharedValues(), parameters), None, 0.0)
+    return ErrorEstimator.from_statistics(
+        inputs, pooled, None, ClassSubset.from_catalog(shape[0]), parameters
+    )
+
+
 def create_classifier_term(
     inputs: AlignedInputs, component: Component, parameters: ClassifierParameters
 ) -> tuple[Term, Arrays]:
     """Return the term, and the tensors of the side outputs. Those for the base have ``REFIT_PREFIX``."""
-    layer = component.layers[0]
+    layer, estimator = component.layers[0], None
     if inputs.plan.has_base and (pooled := _read_pooled_statistics(inputs, layer, parameters)):
         subset, rows = (
             ClassSubset.from_catalog(inputs.plan.spec.class_count),
             read_catalog_rows(inputs, layer),
         )
+        if inputs.parameters.scores_uploads:  # The fit overwrites ``pooled``.
+            estimator = ErrorEstimator.from_statistics(inputs, pooled, rows, subset, parameters)
         merge = parameters.merge_classifier or merge_classifier
         tensors, refitted, classes = merge(inputs, layer, pooled, rows, subset, parameters)
     elif inputs.plan.has_base or not (groups := group_statistics(inputs, layer, parameters)):
         return AveragedComponent(hide_rare_changes(inputs, component.tensor_names), component), {}
     elif len(measured := read_measured_inputs(inputs, groups[0])) == len(groups[0]):
+        members = [map_own_statistics(inputs, layer, item) for item in measured]
+        estimator = _create_first_estimator(inputs, [members], parameters)
         weight, refitted = assemble_mean(inputs, layer)[str(layer.weight)], {}
         tensors, classes = fit_first_classifier(inputs, layer, measured, weight, parameters)
     else:
+        estimator = _create_first_estimator(inputs, groups, parameters)
         averaged, refitted = AveragedComponent(inputs, component).compute_solution(), {}
         tensors, classes = correct_classifier(inputs, layer, groups, averaged, parameters)
     side_tensors = {name: array for name, array in tensors.items() if name not in component.tensor_names}
     side_tensors |= {REFIT_PREFIX + name: array for name, array in refitted.items()}
+    if estimator:
+        return ScoredClassifier(inputs, layer, tensors, estimator), side_tensors
     return FittedClassifier(inputs, layer, tensors, classes, parameters), side_tensors

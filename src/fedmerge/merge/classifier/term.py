@@ -1,4 +1,4 @@
-"""The term of J of a classifier W = [weight, bias] with class statistics:
+"""The term of J in algorithm 4 of a classifier W = [weight, bias] with class statistics:
 
     ‖W - V‖ / (‖W‖ + ‖V‖) + error_weight · e(W)
 
@@ -109,6 +109,9 @@ class FittedClassifier:
 
     def compute_mean(self) -> Arrays:
         return assemble_mean(self._inputs, self._layer)
+
+    def compute_spread(self) -> float:
+        return self.evaluate(self._discriminant)
 
     def evaluate(self, tensors: Arrays) -> float:
         spec, error_weight = self._inputs.plan.spec, self._inputs.parameters.classifier_error_weight

@@ -250,8 +250,8 @@ class BackboneFit:
     def _score_models(self, candidate_keys: CandidateKeys, context: TaskContext) -> Arrays:
         """Return the backbone's ``objectives`` (orders, models): its output errors on the last batches."""
         if not context.get_result(_FIT_KEY):
-            terms = [context.get_result(key)["objectives"] for key in self._objective_keys]
-            return {"objectives": sum_rows(np.array(terms))}
+            terms = list(map(context.get_result, self._objective_keys))
+            return {key: sum_rows(np.array([term[key] for term in terms])) for key in terms[0]}
         assert self.cost is not None
         inputs, products = self._read_selection(context)
         layers, backbone = fit.list_fitted_layers(inputs, self._components, products), self._backbone
@@ -268,7 +268,7 @@ class BackboneFit:
         models = self._read_scored_models(candidate_keys, context)
         outputs = (fit.compute_outputs(recorder, layers, model, features) for model in models)
         errors = [[fit.compute_output_error(rows, target) for target in targets] for rows in outputs]
-        return {"objectives": np.array(errors).T}
+        return {"objectives": np.array(errors).T, "spreads": np.array([errors[1][0], errors[0][1]])}
 
 
 @dataclass(frozen=True)

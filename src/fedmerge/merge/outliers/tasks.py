@@ -55,6 +55,7 @@ from fedmerge.merge.outliers.relation import measure_base_relation
 from fedmerge.merge.outliers.weight_factors import compute_step, compute_weight_factors
 from fedmerge.merge.permutation import get_tensor_groups
 from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT
+from fedmerge.merge.withheld_inputs import add_withheld_names
 
 ALL_REJECTED_CODE = "all_inputs_rejected"
 SINGLE_CLASSES_KEY = "has_single_classes"
@@ -118,7 +119,8 @@ def build_outlier_tasks(
 def read_input_reports(plan: MergePlan, result: Arrays) -> dict[str, InputReport]:
     """Return the reports in the last task's ``result``, by digest."""
     reports = map(create_report, result["weight_factors"].tolist(), result["faults"].tolist())
-    return dict(zip((summary.digest for summary in plan.inputs), reports, strict=True))
+    digests = (summary.digest for summary in plan.inputs)
+    return add_withheld_names(plan, dict(zip(digests, reports, strict=True)), result)
 
 
 def convert_to_report(error: Exception) -> InputReport | None:

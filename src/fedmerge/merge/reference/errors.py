@@ -10,7 +10,7 @@ If the updates of a large backbone hold no features, there is no decision, and n
 """
 
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
@@ -108,13 +108,14 @@ class PredictionCheck:
     def build_candidate_tasks(
         self,
         order: str,
-        tensor_keys: Mapping[str, Sequence[str]],
+        tensor_keys: TensorSources,
         step_key: str,
         condition_key: str | None = None,
     ) -> list[Task]:
         """Like ``Measurement.build_candidate_tasks``, which any measurement must have run for ``order``.
 
-        The result of ``step_key`` has the final ``step``. A measured candidate needs no second pass.
+        The result of ``step_key`` has the final ``step``. A measured candidate needs no second pass. In
+        ``order``, a slash and the name of a model may follow the unit order.
         """
         tasks, name = [], f"checked/{order}"
         if condition_key:
@@ -134,7 +135,8 @@ class PredictionCheck:
                 features = self.passes.read_features(context, name)
             else:
                 features = self._measurement.passes.read_features(context, order)[: self.passes.sample_count]
-            errors = compute_errors(context, features, order, float(context.get_result(step_key)["step"]))
+            step = float(context.get_result(step_key)["step"])
+            errors = compute_errors(context, features, order.partition("/")[0], step)
             return {} if errors is None else {"errors": errors}
 
         measured_keys = self._measurement.passes.task_keys[order] if self._measurement else ()

@@ -6,7 +6,7 @@
 If the decision's result is empty, so are all later ones, and ``errors.py`` checks the prediction instead.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 import numpy as np
@@ -91,7 +91,7 @@ class Measurement:
     def __init__(self, plan: MergePlan, outlier_key: str, parameters: ReferenceParameters) -> None:
         assert plan.spec.backbone is not None
         self._plan, self._parameters, self._outlier_key = plan, parameters, outlier_key
-        self._tensor_names, self._uploaded_key = plan.spec.backbone.tensor_names, get_uploaded_key(plan)
+        self.tensor_names, self._uploaded_key = plan.spec.backbone.tensor_names, get_uploaded_key(plan)
         self._indices = list_measured_inputs(plan)
         self.tasks = build_diversity_tasks(plan, outlier_key, self._indices, self._uploaded_key, parameters)
         self.file_key, self.decision_key = self.tasks[-1].key if self.tasks else None, None
@@ -119,7 +119,7 @@ class Measurement:
         return self.decision_key is None or bool(context.get_result(self.decision_key))
 
     def build_candidate_tasks(
-        self, name: str, tensor_keys: Mapping[str, Sequence[str]], condition_key: str | None = None
+        self, name: str, tensor_keys: TensorSources, condition_key: str | None = None
     ) -> list[Task]:
         """Return the tasks that measure the candidate ``name``.
 
@@ -132,7 +132,7 @@ class Measurement:
                 Task(f"{_DECISION_KEY}/{name}", function, (), conditions, condition_key=condition_key)
             )
         condition_key = tasks[0].key if tasks else next(iter(conditions), None)
-        model = {tensor_name: tensor_keys.get(tensor_name, BASE_INDEX) for tensor_name in self._tensor_names}
+        model = {tensor_name: tensor_keys.get(tensor_name, BASE_INDEX) for tensor_name in self.tensor_names}
         tasks += self.passes.build_merged_tasks(name, model, condition_key)
         size, sample_count = self._plan.spec.feature_count, self.passes.sample_count
         seconds = _SECONDS_PER_PRODUCT * 8 * size * size * (sample_count + 2 * size)
@@ -183,7 +183,7 @@ class Measurement:
     def _add_passes(self, indices: Iterable[int]) -> None:
         """Add a pass for each of the models ``indices`` that has none yet."""
         models: dict[str, TensorSources] = {
-            str(index): dict.fromkeys(self._tensor_names, index)
+            str(index): dict.fromkeys(self.tensor_names, index)
             for index in indices
             if str(index) not in self.passes.task_keys
         }

@@ -10,13 +10,13 @@ from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.component import REFIT_PREFIX
-from fedmerge.merge.classifier.gaussians import GaussianClasses
-from fedmerge.merge.classifier.layer import ClassifierRows, merge_classifier
+from fedmerge.merge.classifier.estimated_error import ErrorEstimator
+from fedmerge.merge.classifier.layer import ClassifierRows, PooledStatistics, merge_classifier
 from fedmerge.merge.classifier.parameters import ClassifierParameters
 from fedmerge.merge.classifier.pooled_arrays import UNFITTED_KEY, decode_statistics, select_coordinates
 from fedmerge.merge.classifier.row_operations import map_class_blocks
 from fedmerge.merge.classifier.subset import ClassSubset, SharedValues
-from fedmerge.merge.classifier.term import ErrorModel
+from fedmerge.merge.classifier.term import ErrorModel, read_head_rows
 from fedmerge.merge.graph import BASE_INDEX, Arrays
 from fedmerge.merge.kernels.averaging import add_scaled_rows
 from fedmerge.merge.sharding.subsets import Selection, create_subset, select_block
@@ -58,7 +58,7 @@ def select_trained_rows(row_indices: Array, changes: Arrays, mean: Arrays) -> Ar
     }
 
 
-def _merge_subset(
+def _read_subset(
     inputs: AlignedInputs,
     layer: LayerSpec,
     subset: ClassSubset,
@@ -67,8 +67,7 @@ def _merge_subset(
     base: Arrays,
     trained: Sequence[Arrays],
     mean_bias: Arrays,
-    parameters: ClassifierParameters,
-) -> tuple[Arrays, Arrays, GaussianClasses]:
+) -> tuple[PooledStatistics, ClassifierRows]:
     """``base`` is the result of ``read_base_rows``, and ``trained`` has those of ``select_trained_rows``."""
     name, row_count = str(layer.weight), subset.classes.size
     shape, positions = (row_count, base["weight"].shape[1]), np.full(row_count, -1)
@@ -93,11 +92,8 @@ def _merge_subset(
             weight[part["rows"]] = part["mean"]
         return {name: weight} | ({layer.bias: mean_bias["bias"][subset.classes]} if layer.bias else {})
 
-    pooled, rows = (
-        decode_statistics(coordinates, gathered, row_count),
-        ClassifierRows(read_base, add_changes, read_mean),
-    )
-    return (parameters.merge_classifier or merge_classifier)(inputs, layer, pooled, rows, subset, parameters)
+    rows = ClassifierRows(read_base, add_changes, read_mean)
+    return decode_statistics(coordinates, gathered, row_count), rows
 
 
 def fit_sample(
@@ -112,13 +108,18 @@ def fit_sample(
     trained: Sequence[Arrays],
     mean_bias: Arrays,
 ) -> Arrays:
-    """Return what every block needs, the ``ErrorModel``, and the side outputs that have no class axis."""
+    """Return what every block needs, what scores a head, and the side outputs that have no class axis."""
     selection = Selection(**sample)
     subset = create_subset(selection, search, inputs.plan.spec.class_count, selection.classes.size)
-    tensors, _, classes = _merge_subset(
-        inputs, layer, subset, summary, gathered, base, trained, mean_bias, parameters
-    )
-    model = ErrorModel.from_classes(classes, parameters)
+    pooled, rows = _read_subset(inputs, layer, subset, summary, gathered, base, trained, mean_bias)
+    estimator = None
+    if inputs.parameters.scores_uploads:  # The fit overwrites ``pooled``.
+        estimator = ErrorEstimator.from_statistics(inputs, pooled, rows, subset, parameters)
+        indices = subset.classes.searchsorted(estimator.classes)
+        estimator = estimator.with_baseline(read_head_rows(inputs.plan.spec, rows.read_mean(), indices))
+    merge = parameters.merge_classifier or merge_classifier
+    tensors, _, classes = merge(inputs, layer, pooled, rows, subset, parameters)
+    model = estimator or ErrorModel.from_classes(classes, parameters)
     return {
         **subset.shared.arrays,
         **select_coordinates(summary),
@@ -151,16 +152,8 @@ def fit_block(
         select_block(rows, search), search, inputs.plan.spec.class_count, rows.stop - rows.start
     )
     trained = {"rows": np.arange(subset.output_count), "change": changes["change"]}
-    tensors, refitted, _ = _merge_subset(
-        inputs,
-        layer,
-        replace(subset, shared=SharedValues(fit)),
-        fit,
-        gathered,
-        base,
-        [trained],
-        mean_bias,
-        parameters,
-    )
+    subset, merge = replace(subset, shared=SharedValues(fit)), parameters.merge_classifier or merge_classifier
+    sources = _read_subset(inputs, layer, subset, fit, gathered, base, [trained], mean_bias)
+    tensors, refitted, _ = merge(inputs, layer, *sources, subset, parameters)
     refitted = {REFIT_PREFIX + name: array for name, array in refitted.items()}
     return {name: tensors[name] for name in means}, means, refitted

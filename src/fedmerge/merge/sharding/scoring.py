@@ -1,7 +1,8 @@
 """The classifier's term of J, as sums over blocks. The guard's choice is the same for all blocks.
 
 A block's result has the rows of each proposal, in the order of ``ComponentGuard.select_candidate``, those of
-the refit, and its *scores*: the ``squares`` of each scored model, and its rows of the ``ErrorModel``.
+the refit, and its *scores*: the ``squares`` of each scored model, and its rows of the classes
+whose error is estimated.
 """
 
 from collections.abc import Sequence
@@ -13,12 +14,14 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.inputs import AlignedInputs
 from fedmerge.merge.classifier.component import REFIT_PREFIX
+from fedmerge.merge.classifier.estimated_error import ErrorEstimator
 from fedmerge.merge.classifier.heads import round_as_stored
 from fedmerge.merge.classifier.pooled_arrays import UNFITTED_KEY
 from fedmerge.merge.classifier.term import ErrorModel, compute_distance, read_head_rows, sum_squares
-from fedmerge.merge.graph import Arrays
-from fedmerge.merge.guard import ComponentGuard
+from fedmerge.merge.graph import BASE_INDEX, Arrays
+from fedmerge.merge.guard import ComponentGuard, select_proposal
 from fedmerge.merge.kernels.floats import sum_rows
+from fedmerge.merge.objective import RELATIVE_KEY
 from fedmerge.merge.sharding.fitting import ERROR_MODEL_PREFIX
 
 _DISCRIMINANT_INDEX, _MEAN_INDEX = 0, 1
@@ -45,7 +48,7 @@ def score_block(
         {name: inputs.context.read_tensor(index, WEIGHT_PREFIX + name, rows) for name in proposals[0]}
         for index in inputs.plan.scored_indices
     ]
-    published = [_round_proposal(inputs, fit, item) for item in proposals]
+    published = [_round_proposal(inputs, rows, item) for item in proposals]
     return {
         **_compute_scores(inputs.plan.spec, rows, fit, proposals[_DISCRIMINANT_INDEX], [*published, *models]),
         **{f"{index}/{name}": array for index, item in enumerate(proposals) for name, array in item.items()},
@@ -59,12 +62,17 @@ def rescore_block(
     """Return the scores of the aligned ``candidate`` in the unaligned order of ``fit`` and ``block``."""
     discriminant = _get_proposal(block, _DISCRIMINANT_INDEX)
     tensors = {name: candidate[WEIGHT_PREFIX + name] for name in discriminant}
-    return _compute_scores(inputs.plan.spec, rows, fit, discriminant, [_round_proposal(inputs, fit, tensors)])
+    return _compute_scores(
+        inputs.plan.spec, rows, fit, discriminant, [_round_proposal(inputs, rows, tensors)]
+    )
 
 
-def _round_proposal(inputs: AlignedInputs, fit: Arrays, tensors: Arrays) -> Arrays:
-    """A frozen head is not fitted, and keeps the base's bits."""
-    return tensors if UNFITTED_KEY in fit else round_as_stored(inputs.plan, tensors)
+def _round_proposal(inputs: AlignedInputs, rows: slice, tensors: Arrays) -> Arrays:
+    """A block with the base's weight, as in a frozen head, is published with the base's bits."""
+    name, rounded = inputs.plan.spec.classifier_head.weight, round_as_stored(inputs.plan, tensors)
+    if rounded is tensors or np.array_equal(tensors[name], inputs.read_stored_rows(BASE_INDEX, name, rows)):
+        return tensors
+    return rounded
 
 
 def _get_proposal(block: Arrays, index: int) -> Arrays:
@@ -98,16 +106,43 @@ def select_scores(inputs: AlignedInputs, block: Arrays) -> Arrays:
     return {key: block[key] for key in _SCORE_KEYS}
 
 
-def _compute_terms(inputs: AlignedInputs, fit: Arrays, scores: Sequence[Arrays]) -> list[float]:
-    """Return the term of each model in ``scores``. Without a discriminant, it is only the distance."""
-    terms = list(map(compute_distance, sum_rows(np.array([item["squares"] for item in scores]))))
-    if UNFITTED_KEY in fit:
-        return terms
-    model = ErrorModel(*(fit[ERROR_MODEL_PREFIX + name] for name in ErrorModel._fields))
+def _compute_distances(scores: Sequence[Arrays]) -> list[float]:
+    return list(map(compute_distance, sum_rows(np.array([item["squares"] for item in scores]))))
+
+
+def _gather_rows(scores: Sequence[Arrays]) -> Array:
+    """Return each model's rows of the classes whose error is estimated."""
     order = np.argsort(np.concatenate([item["pair_indices"] for item in scores]), kind="stable")
-    errors = map(model.predict_error, np.concatenate([item["pair_rows"] for item in scores], 1)[:, order])
-    weight = inputs.parameters.classifier_error_weight
-    return [term + weight * error for term, error in zip(terms, errors, strict=True)]
+    return np.concatenate([item["pair_rows"] for item in scores], 1)[:, order]
+
+
+def _read_estimator(fit: Arrays) -> ErrorEstimator:
+    return ErrorEstimator(*(fit[ERROR_MODEL_PREFIX + name] for name in ErrorEstimator._fields))
+
+
+def _compute_terms(inputs: AlignedInputs, fit: Arrays, scores: Sequence[Arrays]) -> list[float]:
+    """Return the term of each model in ``scores``. Without a fit, it is the distance from the plain mean."""
+    distances, weight = _compute_distances(scores), inputs.parameters.classifier_error_weight
+    if UNFITTED_KEY in fit:
+        return distances
+    if inputs.parameters.scores_uploads:
+        return [weight * excess for excess in map(_read_estimator(fit).compute_excess, _gather_rows(scores))]
+    model = ErrorModel(*(fit[ERROR_MODEL_PREFIX + name] for name in ErrorModel._fields))
+    errors = map(model.predict_error, _gather_rows(scores))
+    return [distance + weight * error for distance, error in zip(distances, errors, strict=True)]
+
+
+def _describe_term(inputs: AlignedInputs, fit: Arrays, scores: Sequence[Arrays]) -> Arrays:
+    """Return what ``ComponentObjective.describe_term`` does."""
+    if not inputs.parameters.scores_uploads:
+        return {}
+    if UNFITTED_KEY in fit:
+        return {"spread": np.array(0.0)}
+    error = _read_estimator(fit).estimate_error(_gather_rows(scores)[_DISCRIMINANT_INDEX])
+    return {
+        "spread": np.array(inputs.parameters.classifier_error_weight * error),
+        RELATIVE_KEY: np.array(True),
+    }
 
 
 def choose_proposal(
@@ -116,14 +151,13 @@ def choose_proposal(
     """Return the guard's ``objectives``, the ``index`` of the best proposal, and the fit's side outputs."""
     terms = _compute_terms(inputs, fit, scores)
     values = terms[: len(terms) - len(inputs.plan.scored_indices)]
-    guard.check_range(inputs, {}, values)  # The term of a tensor that is not finite is not finite either.
-    index = min(range(len(values)), key=values.__getitem__)
+    # The distance of a tensor that is not finite is not finite either.
+    guard.check_range(inputs, {}, values + _compute_distances(scores)[: len(values)])
+    index = select_proposal(inputs, values)
     objectives = [values[index], values[-2] if guard.is_aligned else values[index], values[-1]]
     side_tensors = {key: array for key, array in fit.items() if key.startswith(WEIGHT_PREFIX)}
-    return side_tensors | {
-        "objectives": np.array(objectives + terms[len(values) :]),
-        "index": np.array(index),
-    }
+    decision = {"objectives": np.array(objectives + terms[len(values) :]), "index": np.array(index)}
+    return side_tensors | decision | _describe_term(inputs, fit, scores)
 
 
 def sum_rescored_blocks(inputs: AlignedInputs, fit: Arrays, scores: Sequence[Arrays]) -> Arrays:

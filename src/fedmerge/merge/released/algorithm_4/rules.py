@@ -20,6 +20,7 @@ _AVERAGING_PARAMETERS = AveragingParameters(
     ignores_weight_decay=False,
     dithers_exposed_rows=False,
     limits_extrapolation=False,
+    scores_uploads=False,
 )
 _FIT_PARAMETERS = FitParameters(is_enabled=False)
 _OUTLIER_PARAMETERS = OutlierParameters(discounts_missing_bases=False, withholds_statistics=False)

@@ -105,7 +105,7 @@ function renderPlots(rows, scoreFormat, memberCount) {
       allowsLogarithm: true,
       summarize: (row) => [
         formatNumber(row.objective),
-        `v${row.version}, ${row.aligned ? `${formatPercent(computeAlignmentGain(row))} below` : "equal to"} unaligned`,
+        `v${row.version}, ${row.objective < row.unaligned_objective ? `${formatPercent(computeAlignmentGain(row))} below` : "equal to"} unaligned`,
       ],
     }),
     rows.filter((row) => row.restores_version !== null).slice(-MAX_ROLLBACK_NOTE_COUNT).map(createRollbackNote),
