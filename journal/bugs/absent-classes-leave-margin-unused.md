@@ -15,6 +15,11 @@ Two of 16 classes miss three rounds; seeds 200 to 205, before / after:
 | Cosine | 77.8 / 97.5 | 99.8 / 99.7 |
 | ArcFace | 69.9 / 95.3 | 99.9 / 99.8 |
 
+In five rounds of seed 60020 on a cluster, that exclusive class now had 92%, 80% and 72%.
+
+With and without this change and those of [new classes](new-class-takes-unrelated-samples.md) and [cosine rows](cosine-rows-trade-accuracy.md), seed 200 of `benchmarks.heads exchanges` gives the same four versions
+with a linear, a cosine and an ArcFace head. `catalog-small` has the same accuracies on that seed, 91.4 in exchange 4.
+
 **Cost.** In a long absence, those classes take up to 1% of the others' samples. Nothing changes with a frozen backbone, with under 2.5% of the classes absent, or if they take that share already.
 
 **Test.** `tests/torch/test_partial_rounds.py::test_full_steps_of_a_trained_backbone_keep_well_separated_absent_classes`.
