@@ -103,6 +103,7 @@ the classifier's tasks again for each scored model; neither was timed.
 
 ## What remains
 
+- The baseline is the plain mean, not the minimum of J₀. In one small MLP the version scored 7.50, the plain mean 7.77 and that minimum 5.07. Publishing the minimum would drop E, at the cost in the first table.
 - The term misses half of the losses between 10 and 50 points among classes without samples, and so a slow decline over many rounds.
 - The history checker's own computation covers hidden layers of current, undiscounted inputs in the base's unit order, and not the classifier.
 - (1 - t) E is dropped. Putting it into the next starting point doubles the mean step's download, and the next merge must subtract it from each change, or E compounds.
