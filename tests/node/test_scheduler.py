@@ -142,6 +142,24 @@ def test_empty_condition_does_not_wait_for_the_other_dependencies():
     assert scheduler.is_final_task_ready
 
 
+def test_task_with_an_empty_condition_is_not_dispatched_after_a_resumed_run_loses_a_worker():
+    """``condition`` completes while ``skipped`` is not pending, because worker b holds ``output``."""
+    tasks = {"condition": TaskInfo((), (), 0.1, 0), "input": TaskInfo((), (), 0.1, 0)}
+    tasks["skipped"] = TaskInfo(("condition", "input"), (), 0.1, 0, condition_key="condition")
+    tasks["nested"] = TaskInfo(("skipped", "input"), (), 0.1, 0, condition_key="skipped")
+    tasks["output"] = TaskInfo(("nested",), (), 0.1, 0)
+    tasks["final"] = TaskInfo(("output", "condition"), (), 0, 0)
+    scheduler = Scheduler(tasks, "final", {"a": 4, "b": 4}, {})
+    with scheduler.resume_tasks([("a", "condition"), ("b", "output")], 0):
+        scheduler.complete_task("b", "output", 2**20, 0.1)
+    assert scheduler.complete_task("a", "condition", None, 0.1) == []
+    scheduler.remove_worker("b")
+    assert scheduler.assign_tasks(0) == [("a", "output")]
+    assert scheduler.is_result_empty("nested")
+    scheduler.complete_task("a", "output", 2**20, 0.1)
+    assert scheduler.is_final_task_ready
+
+
 def test_sparse_reads_do_not_attract_later_tasks_to_a_worker_without_their_input():
     own, other = Chunk("own", 2**31), Chunk("other", 2**30)
     tasks = {"0": TaskInfo((), (own, other), 0.1, 1, has_sparse_reads=True)}

@@ -289,22 +289,26 @@ class Scheduler:
         releases, finished_keys = [], [key]
         while finished_keys:
             key = finished_keys.pop()
-            del self._missing_counts[key]
+            was_pending = self._missing_counts.pop(key, None) is not None
             if key not in self._holders:
                 self._inline_keys.add(key)
             for dependent in self._dependents[key]:
-                if dependent not in self._missing_counts:
+                if is_pending := dependent in self._missing_counts:
+                    self._missing_counts[dependent] -= 1
+                if dependent in self._empty_keys or self._is_available(dependent):
                     continue
-                self._missing_counts[dependent] -= 1
-                if dependent in self._empty_keys:  # It is in ``finished_keys``.
-                    continue
+                # A resumed run has tasks that become pending only after the loss of a worker.
                 if self._tasks[dependent].condition_key in self._empty_keys:
                     self._empty_keys.add(dependent)
                     finished_keys.append(dependent)
-                else:
+                elif is_pending:
                     self._enqueue_if_ready(dependent)
-            releases += self._release_unused_results(key)
+            if was_pending:
+                releases += self._release_unused_results(key)
         return releases
+
+    def _is_available(self, key: str) -> bool:
+        return key in self._inline_keys or key in self._holders
 
     def _release_unused_results(self, finished_key: str) -> list[tuple[str, str]]:
         dependencies = self._tasks[finished_key].dependencies
@@ -358,11 +362,7 @@ class Scheduler:
             key = stack.pop()
             if key not in self._missing_counts:
                 dependencies = self._tasks[key].dependencies
-                missing = [
-                    item
-                    for item in dependencies
-                    if item not in self._inline_keys and item not in self._holders
-                ]
+                missing = list(filterfalse(self._is_available, dependencies))
                 self._missing_counts[key] = len(missing)
                 self._consumer_counts.update(dependencies)
                 stack += missing
