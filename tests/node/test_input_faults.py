@@ -1,6 +1,7 @@
 """A task gets its input's verified bytes, whatever the node's disk does."""
 
 import asyncio
+import os
 import tempfile
 import threading
 from types import SimpleNamespace
@@ -46,7 +47,9 @@ async def test_fetched_chunk_stays_in_memory_if_it_cannot_be_spilled(
     open_chunks = OpenChunks(SimpleNamespace(objects={0: record}), cluster.get_storage(name), tmp_path)
     try:
         async with asyncio.timeout(DEFAULT_TIMEOUT_SECONDS):
-            assert await asyncio.wrap_future(open_chunks.request_chunk(ChunkReference(0, 0))) == content
+            source = await asyncio.wrap_future(open_chunks.request_chunk(ChunkReference(0, 0)))
+        assert isinstance(source, inputs.MemoryChunkFile)
+        assert os.pread(source.descriptor, len(content) + 1, 0) == content
     finally:
         is_released.set()
 

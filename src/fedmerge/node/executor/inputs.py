@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os
 import shutil
 import tempfile
 import threading
@@ -25,7 +26,7 @@ from fedmerge.storage.checksums import SegmentChecksums
 from fedmerge.storage.replica_file import MIN_MAPPED_BYTES, ChunkFile
 from fedmerge.storage.service import StorageService
 
-_MAX_COPIED_BYTES = 2 * 2**30  # Of fetched chunks in memory. Those in files do not count.
+_MAX_COPIED_BYTES = 2 * 2**30  # Of fetched chunks in memory. Those on the disk do not count.
 MIN_FREE_DISK_BYTES = 2**30
 _SPILL_TIMEOUT_SECONDS = 2.0
 _MAX_OPEN_CHUNK_COUNT = 8192  # Each large chunk holds a file descriptor.
@@ -60,11 +61,31 @@ def list_task_chunks(
     return list(chunks)
 
 
+class MemoryChunkFile(ChunkFile):
+    """A chunk in shared memory, which the task processes map instead of receiving a copy each."""
+
+
+def _share_chunk(payload: memoryview) -> MemoryChunkFile | memoryview:
+    if create_memory_file := getattr(os, "memfd_create", None):  # Only Linux has it.
+        with suppress(OSError), open(create_memory_file("chunk"), "wb") as file:
+            file.write(payload)
+            file.flush()
+            return MemoryChunkFile(file.fileno(), SegmentChecksums(payload))
+    return payload
+
+
+def _get_memory_size(source: ChunkFile | memoryview) -> int:
+    if isinstance(source, MemoryChunkFile):
+        return os.fstat(source.descriptor).st_size
+    return 0 if isinstance(source, ChunkFile) else len(source)
+
+
 class OpenChunks:
     """The chunks that a job used last on this node. Create it inside the event loop.
 
     Averaging passes over all inputs of a layer many times, so a fetched chunk must stay available. A large
-    one moves to an unlinked file, where it occupies the page cache instead of the node's memory.
+    one moves to an unlinked file, where it occupies the page cache instead of the node's memory. Without
+    disk space, it moves to shared memory.
     """
 
     def __init__(
@@ -135,7 +156,9 @@ class OpenChunks:
             with suppress(OSError):  # The disk has failed or stalled.
                 async with asyncio.timeout(_SPILL_TIMEOUT_SECONDS):
                     source = await self._storage.spill_pool.run_function(partial(self._spill_chunk, source))
-        self._count_copy(chunk, 0 if isinstance(source, ChunkFile) else len(source))
+            if not isinstance(source, ChunkFile):
+                source = await asyncio.to_thread(_share_chunk, source)
+        self._count_copy(chunk, _get_memory_size(source))
         return source
 
     async def _read_chunk(self, chunk: ChunkReference) -> ChunkFile | memoryview:
@@ -184,7 +207,7 @@ class ChunkPrefetcher:
         batch, copied_bytes = {chunk: future.result()}, 0
         for following in self._chunks[position + 1 : position + MAX_DESCRIPTOR_COUNT]:
             source = self._open_chunks.find_open_chunk(following)
-            copied_bytes += len(source) if isinstance(source, memoryview) else 0
+            copied_bytes += 0 if source is None else _get_memory_size(source)
             if source is None or following in self._returned_chunks or copied_bytes > _MAX_BATCH_COPIED_BYTES:
                 break
             batch[following] = source

@@ -11,6 +11,7 @@ import numpy as np
 
 from fedmerge.merge.graph import Arrays
 from fedmerge.node.executor.job import ChunkReference
+from fedmerge.storage.checksums import SegmentChecksums
 
 MAX_DESCRIPTOR_COUNT = 250  # Per message. Linux allows 253.
 _SIZE = struct.Struct("<Q")
@@ -21,10 +22,18 @@ _ALIGNMENT_BYTES = 64  # An int16 product takes 14% longer if the loads of its o
 class ChunkRequest:
     """The reply maps this chunk, and the task's following ones that are open already, to their content.
 
-    That is an array of its bytes, or its checksums. The descriptors of the latter's files are in that order.
+    That is an array of its bytes, or a ``FileContent``. The descriptors of the files are in that order.
     """
 
     chunk: ChunkReference
+
+
+@dataclass(frozen=True)
+class FileContent:
+    """With ``is_in_memory``, a map of the file occupies memory that the kernel cannot reclaim."""
+
+    checksums: SegmentChecksums
+    is_in_memory: bool
 
 
 @dataclass(frozen=True)

@@ -14,9 +14,11 @@ import numpy as np
 
 from fedmerge.errors import UnavailableError
 from fedmerge.merge.graph import Arrays
+from fedmerge.node.executor.inputs import MemoryChunkFile
 from fedmerge.node.executor.job import ChunkReference
 from fedmerge.node.executor.process_connection import (
     ChunkRequest,
+    FileContent,
     ResultRequest,
     TaskOutcome,
     receive_object,
@@ -191,7 +193,7 @@ def _serve_requests(
             case ChunkRequest(chunk):
                 sources = open_chunks(chunk)
                 contents = {
-                    item: source.checksums
+                    item: FileContent(source.checksums, isinstance(source, MemoryChunkFile))
                     if isinstance(source, ChunkFile)
                     else np.frombuffer(source, np.uint8)
                     for item, source in sources.items()

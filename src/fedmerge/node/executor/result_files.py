@@ -15,6 +15,7 @@ from functools import cache, partial
 from itertools import accumulate
 from pathlib import Path
 from queue import SimpleQueue
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -88,6 +89,14 @@ class ResultSpiller:
         self._pool = pool
         self.is_enabled = is_enabled
         self._fetch_slots = asyncio.Semaphore(CONCURRENT_RESULT_COUNT)
+        self._unspilled_arrays: WeakValueDictionary[int, Array] = WeakValueDictionary()  # By id.
+        self._has_logged_full_disk = False
+        self._has_disk_failed = False
+
+    @property
+    def unspilled_byte_count(self) -> int:
+        """The size of the live arrays that stayed in memory because their write failed."""
+        return sum(array.nbytes for array in self._unspilled_arrays.values())
 
     async def fetch_result(self, fetch: Callable[[], Awaitable[Arrays]]) -> Arrays:
         """A result is in memory until it is written, so only a few are fetched at once."""
@@ -97,12 +106,28 @@ class ResultSpiller:
             return await self.spill_result(await fetch())
 
     async def spill_result(self, result: Arrays) -> Arrays:
-        """Return equal arrays. After a disk error, this and all later results stay in memory."""
+        """Return equal arrays. An array whose write fails stays in memory."""
         spilled = dict(result)
         for name, array in result.items():
-            if _find_file(array) is None and (mapped := await self._spill_parts([array])) is not None:
-                spilled[name] = mapped
+            if _find_file(array) is None and self._needs_file(array.nbytes):
+                if (mapped := await self._spill_parts([array])) is None:
+                    self._unspilled_arrays[id(array)] = array
+                else:
+                    spilled[name] = mapped
         return spilled
+
+    async def retry_writes(self, results: dict[str, Arrays]) -> None:
+        """Move the unspilled arrays of ``results`` to files, until a write fails."""
+        if not self._unspilled_arrays:
+            return
+        for array_id in {id(array) for result in results.values() for array in result.values()}:
+            if (array := self._unspilled_arrays.get(array_id)) is None:
+                continue
+            if (mapped := await self._spill_parts([array])) is None:
+                return
+            for key, result in results.items():  # A selection shares the arrays of its dependency.
+                if any(item is array for item in result.values()):
+                    results[key] = {name: mapped if item is array else item for name, item in result.items()}
 
     async def join_results(self, parts: Sequence[Arrays]) -> Arrays:
         """Return the result of ``graph.join_parts``. The caller must verify ``parts`` afterwards."""
@@ -119,19 +144,27 @@ class ResultSpiller:
 
     async def _spill_parts(self, parts: Sequence[Array]) -> Array | None:
         """Return the concatenation of ``parts`` in a file, or None if it belongs in memory."""
-        if not self.is_enabled or (size := sum(part.nbytes for part in parts)) < MIN_RESULT_FILE_BYTES:
+        if self._has_disk_failed or not self._needs_file(size := sum(part.nbytes for part in parts)):
             return None
         try:
             async with asyncio.timeout(_WRITE_TIMEOUT_SECONDS + size / _MIN_WRITE_BYTES_PER_SECOND):
-                return await self._pool.run_function(partial(self._write_parts, parts, size))
+                mapped = await self._pool.run_function(partial(self._write_parts, parts, size))
         except OSError as error:
             logger.warning("The merge keeps its further results in memory: %r", error)
-            self.is_enabled = False
+            self._has_disk_failed = True  # Each retry could take the whole timeout.
             return None
+        if mapped is None and not self._has_logged_full_disk:
+            logger.warning("The merge keeps results in memory until %s has free space", self._directory)
+            self._has_logged_full_disk = True
+        return mapped
 
-    def _write_parts(self, parts: Sequence[Array], size: int) -> Array:
+    def _needs_file(self, size: int) -> bool:
+        return self.is_enabled and size >= MIN_RESULT_FILE_BYTES
+
+    def _write_parts(self, parts: Sequence[Array], size: int) -> Array | None:
+        """Return None without free space. An exception would keep ``parts`` in a reference cycle."""
         if shutil.disk_usage(self._directory).free < MIN_FREE_DISK_BYTES + size:
-            raise OSError(f"{self._directory} has no space for {size} bytes.")
+            return None
         _start_release_thread()
         payloads = list(map(get_array_bytes, parts))
         with tempfile.TemporaryFile(dir=self._directory) as file:

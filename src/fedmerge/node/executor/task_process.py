@@ -30,6 +30,7 @@ from fedmerge.merge.parallel import TaskPool
 from fedmerge.node.executor.job import ChunkReference, InputCatalog, JobDocument
 from fedmerge.node.executor.process_connection import (
     ChunkRequest,
+    FileContent,
     ResultRequest,
     TaskOutcome,
     receive_object,
@@ -37,7 +38,6 @@ from fedmerge.node.executor.process_connection import (
 )
 from fedmerge.node.executor.speculation import add_speculative_tasks
 from fedmerge.node.executor.task_context import OpenChunk, VerifyingContext
-from fedmerge.storage.checksums import SegmentChecksums
 
 _MAX_CACHED_BYTES = 2**28
 _MIN_COST_SECONDS = 0.1
@@ -67,7 +67,7 @@ class _CoreShares:
 
 
 class _NodeClient:
-    """Requests chunks and results for all threads of a task. Copied chunks stay cached for later tasks."""
+    """Requests chunks and results for all threads of a task. Chunks in memory stay cached for later tasks."""
 
     def __init__(self, connection: socket.socket, shares: _CoreShares) -> None:
         self._connection, self._shares = connection, shares
@@ -105,13 +105,17 @@ class _NodeClient:
             self._copied_bytes -= len(self._copies.popitem(last=False)[1].payload)
         contents, descriptors = self._send_request(ChunkRequest(first_chunk))
         for chunk, content in contents.items():
-            if isinstance(content, SegmentChecksums):
+            if isinstance(content, FileContent):
                 with open(descriptors.pop(0), "rb") as file:
                     payload = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-                self._maps[chunk] = OpenChunk(payload, content)
+                opened = OpenChunk(payload, content.checksums)
+            else:
+                opened = OpenChunk(content.data)
+            if isinstance(content, FileContent) and not content.is_in_memory:
+                self._maps[chunk] = opened
             elif chunk not in self._copies:
-                self._copies[chunk] = OpenChunk(content.data)
-                self._copied_bytes += len(content)
+                self._copies[chunk] = opened
+                self._copied_bytes += len(opened.payload)
 
     def _send_request(self, request: ChunkRequest | ResultRequest) -> tuple[Any, list[int]]:
         send_object(self._connection, request)

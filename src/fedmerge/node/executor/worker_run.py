@@ -34,6 +34,7 @@ from fedmerge.storage.service import StorageService
 logger = logging.getLogger(__name__)
 
 _LIGHT_THREAD_COUNT = 4  # Some may wait for a fetch.
+_SPILL_RETRY_INTERVAL_SECONDS = 1.0
 
 
 class ResultUnavailableError(UnavailableError):
@@ -104,6 +105,7 @@ class WorkerRun:
         self._object_ids: list[str] = []
         self._background_tasks: set[asyncio.Task[None]] = set()
         self._fetches: dict[str, asyncio.Task[Arrays]] = {}
+        self._released_fetch_keys: set[str] = set()  # Released during their fetch, so no release follows.
         self._running_keys: set[str] = set()
         self._completions: dict[str, messages.TaskCompleted] = {}
         self._arrived_chunks: list[ChunkReference] = []
@@ -145,6 +147,8 @@ class WorkerRun:
             case messages.ReleaseResult(key):
                 self._completions.pop(key, None)
                 self.results.pop(key, None)
+                if key in self._fetches:
+                    self._released_fetch_keys.add(key)
             case messages.PrefetchBase(key):
                 for chunk in list_task_chunks(self._open_chunks.catalog, self._graph.tasks[key]):
                     if chunk.input_index < 0:
@@ -180,7 +184,14 @@ class WorkerRun:
         self._cleanup.callback(self._open_chunks.close)
         if catalog.pending_indices and not self._is_closed:
             self._start_background_task(self._report_arrivals(catalog))
+        if uses_files and not self._is_closed:
+            self._start_background_task(self._retry_spills())
         return catalog, self._graph
+
+    async def _retry_spills(self) -> None:
+        while True:
+            await asyncio.sleep(_SPILL_RETRY_INTERVAL_SECONDS)
+            await self.spiller.retry_writes(self.results)
 
     async def _report_arrivals(self, catalog: InputCatalog) -> None:
         input_indices = {catalog.objects[index].object_id: index for index in catalog.pending_indices}
@@ -214,7 +225,7 @@ class WorkerRun:
 
     async def _execute_task(self, task: Task, holders: dict[str, str]) -> None:
         report: messages.Report
-        memory_bytes = int(task.memory_bytes * self._open_chunks.catalog.rank_factor)
+        memory_bytes = self._compute_reservation_bytes(task)
         if task.prefetches_results:
             self._start_fetches(holders)
         try:
@@ -246,6 +257,13 @@ class WorkerRun:
             report = replace(completion, copied_keys=tuple(holders.keys() & self.results.keys()))
         self._running_keys.discard(task.key)
         await self._write_reports(report)
+
+    def _compute_reservation_bytes(self, task: Task) -> int:
+        """Scale the estimate, so that concurrent tasks share the budget minus the unspilled results."""
+        capacity_bytes = self._resources.task_memory.capacity_bytes
+        remaining_bytes = max(capacity_bytes - self.spiller.unspilled_byte_count, 1)
+        task_bytes = task.memory_bytes * self._open_chunks.catalog.rank_factor
+        return int(task_bytes * capacity_bytes / remaining_bytes)
 
     def _compute_result(self, task: Task, holders: dict[str, str]) -> tuple[Arrays, float]:
         """A task without reads or memory only selects or stacks results, so it runs here, without copies."""
@@ -313,9 +331,12 @@ class WorkerRun:
     async def _fetch_result(self, key: str, holder: str) -> Arrays:
         try:
             fetch = partial(self._resources.fetch_result, self._run_id, holder, key)
-            self._add_copy(key, result := await self.spiller.fetch_result(fetch))
+            result = await self.spiller.fetch_result(fetch)
+            if key not in self._released_fetch_keys:
+                self._add_copy(key, result)
             return result
         finally:
+            self._released_fetch_keys.discard(key)
             del self._fetches[key]
 
     def _add_copy(self, key: str, result: Arrays) -> None:
