@@ -102,9 +102,12 @@
 | Uploads over a lossy link are slow | No test. It is a time, which only a benchmark measures. |
 | A coordinator with a slow link is replaced late | No test. It is a time, which only a benchmark measures. |
 | An overloaded coordinator loses its lease | No test. It needs a full-size round. |
-| Slow voters stall a sealed round | No test. Each was seen once, and the second was not reproduced in 8 runs. |
-| Concurrent operator commands starve | No test. Seen once, at full size. |
-| A media error under a result file kills the node | No test. It needs a failing block device. |
+| Slow voters stall a sealed round | `tests/known_issues/test_slow_nodes.py::test_voter_with_a_stalled_disk_is_replaced_by_a_healthy_spare` covers the missing replacement. The stall was seen once. |
+| Concurrent operator commands starve | `tests/known_issues/test_slow_nodes.py::test_operator_command_commits_while_another_node_runs_unrelated_commands` |
+| A media error under a result file kills the node | `tests/known_issues/test_slow_nodes.py::test_unreadable_page_of_a_result_file_does_not_kill_the_process` |
+| Unchanged unstocked rows defeat the relay | `tests/known_issues/test_slow_nodes.py::test_unchanged_unstocked_rows_make_no_task_read_both_the_weights_and_the_statistics` |
+| [A shared slow link stalls a round](shared-slow-link-stalls-round.md) | `tests/known_issues/test_slow_nodes.py::test_link_probes_back_off_while_all_of_them_time_out`<br>`tests/known_issues/test_slow_nodes.py::test_transfer_that_progresses_outlasts_failed_heartbeats` |
+| [Results exceed the memory while the disk stays full](full-disk-merge-memory.md) | `tests/node/test_full_disk_merge.py::test_results_stay_within_the_memory_while_the_disk_stays_full` |
 
 ## Limits
 
@@ -410,6 +413,8 @@ The commit log replaced the records behind the two bugs of restores.
 
 | Bug | Test |
 | --- | --- |
+| [A full disk made a merge take almost all memory](full-disk-merge-memory.md) | `tests/node/test_full_disk_merge.py` |
+| [A resumed merge ran tasks whose condition was empty](resumed-run-ignores-empty-condition.md) | `tests/node/test_scheduler.py::test_task_with_an_empty_condition_is_not_dispatched_after_a_resumed_run_loses_a_worker` |
 | [If most members hardly learn, those that do are discounted](few-learners-are-discounted.md) | `tests/properties/test_honest_federations.py::test_the_diagonal_updates_that_learned_most_are_not_strongly_discounted` |
 | [A member with unfamiliar images loses its exclusive classes](label-conflict-loses-exclusive-classes.md) | `tests/properties/test_honest_federations.py::test_the_exclusive_classes_of_a_member_with_inverted_inputs_are_learned` |
 | [One member with very small inputs ruins a BatchNorm model](downscaled-inputs.md) | `tests/properties/test_downscaled_inputs.py::test_one_member_with_smaller_inputs_does_not_lower_the_accuracy` |

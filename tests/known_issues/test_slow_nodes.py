@@ -12,6 +12,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fedmerge import UnavailableError, Update
+from fedmerge.membership import slow_links
 from fedmerge.membership.peers import PeerUnreachableError
 from fedmerge.membership.view import Heartbeat
 from fedmerge.merge import relays
@@ -23,6 +24,7 @@ from fedmerge.protocol.messages import ErrorDetail
 from fedmerge.rounds.repository import Repository
 from tests.known_issues.support import PromiseViolationError, check_promise
 from tests.membership.test_membership import start_node, store  # noqa: F401 (fixtures)
+from tests.membership.test_slow_links import create_measurement
 from tests.membership.test_voter_choice import create_nodes
 from tests.merge.classifier.support import GaussianFederation
 from tests.merge.test_relays import record_merge
@@ -163,3 +165,23 @@ async def test_transfer_that_progresses_outlasts_failed_heartbeats(start_node): 
         )
     except PeerUnreachableError:
         check_promise(False, f"The transfer was aborted after {len(failed_heartbeats)} failed heartbeats.")
+
+
+@pytest.mark.anyio
+@expect_violation("Each late heartbeat starts a detection, whose probes delay the next heartbeats.")
+async def test_link_probes_back_off_while_all_of_them_time_out(monkeypatch):
+    """A node requests a detection every 3 s for 5 minutes. Each one occupies the links for 1.5 s."""
+    nodes, probe_times = [SimpleNamespace(name=name) for name in "abcde"], set()
+
+    async def request_bytes(*arguments, **options):
+        probe_times.add(clock.now)
+        return create_measurement(probe_rate=0.0).model_dump_json()
+
+    clock = SimpleNamespace(now=0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(slow_links, "time", clock)
+    membership = Mock(local_node=nodes[0], list_measurable_nodes=lambda: nodes)
+    monitor = slow_links.LinkMonitor(membership, SimpleNamespace(request_bytes=request_bytes))
+    for clock.now in range(0, 300, 3):
+        await monitor.detect_slow_nodes()
+    assert probe_times
+    check_promise(len(probe_times) <= 25, f"{len(probe_times)} of 100 detections sent probes.")

@@ -1,4 +1,4 @@
-"""A worker whose disk is full keeps chunks and results in memory only within its limits."""
+"""A worker whose disk is full keeps chunks and results in memory with as few copies as possible."""
 
 import asyncio
 import socket
@@ -27,6 +27,7 @@ from fedmerge.node.executor import (
 from fedmerge.node.executor.job import ChunkReference
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.replica_file import MIN_MAPPED_BYTES
+from tests.known_issues.support import PromiseViolationError, check_promise
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 pytestmark = pytest.mark.anyio
@@ -53,7 +54,7 @@ async def start_run(tmp_path, monkeypatch):
     """Return a function that starts a ``WorkerRun`` of ``tasks`` on a full disk, without task processes."""
     runs = []
 
-    async def start(tasks, fetch_result=None):
+    async def start(tasks, fetch_result=None, memory_bytes=2**34):
         graph = TaskGraph({task.key: task for task in tasks}, tasks[-1].key, {})
         catalog = SimpleNamespace(plan=None, rank_factor=1, objects={}, pending_indices=())
         processes = Mock(run_task=lambda key, *_: graph.tasks[key].function(None))
@@ -64,7 +65,7 @@ async def start_run(tmp_path, monkeypatch):
         resources = worker_run.WorkerResources(
             SimpleNamespace(spill_pool=pool), 4, tmp_path, start.budget, None, fetch_result
         )
-        runs.append(run := worker_run.WorkerRun(resources, "run", "", 2**34))
+        runs.append(run := worker_run.WorkerRun(resources, "run", "", memory_bytes))
         await run.wait_for_graph()
         return run
 
@@ -123,6 +124,17 @@ async def test_unspilled_results_reduce_the_number_of_concurrent_tasks(
     is_released.set()
     assert waiting_count == len(tasks) - expected_task_count
     await wait_for_condition(lambda: all(task.key in run.results for task in tasks), "all tasks")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="No task fails for lack of disk space.")
+async def test_results_stay_within_the_memory_while_the_disk_stays_full(start_run):
+    tasks, memory_bytes = [Task(str(index), create_result) for index in range(16)], 2 * TASK_BUDGET_BYTES
+    run = await start_run(tasks, memory_bytes=memory_bytes)
+    for task in tasks:
+        run.handle_command(messages.RunTask(task.key, {}), {})
+    await wait_for_condition(lambda: not run._running_keys, "the end of all tasks")
+    byte_count = run.spiller.unspilled_byte_count
+    check_promise(byte_count <= memory_bytes, f"A node of {memory_bytes} bytes holds {byte_count} bytes.")
 
 
 async def test_result_that_is_released_during_its_fetch_is_not_retained(start_run):
