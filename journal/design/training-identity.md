@@ -15,7 +15,8 @@ leave behind the cluster, and it discarded its update on four exception types, w
 | **A request header with a random id, the start version and the digest before blinding** | Chosen. |
 
 The commit writes the member's existing receipt key also for the id and for the digest before blinding. The start of an upload reads
-them in its transaction. `start_round` waits for the member's last update, so an input of the member in a version after the start
+them in its transaction, and the commit reads the id's key again if the member has a rejection in the round.
+`start_round` waits for the member's last update, so an input of the member in a version after the start
 version is another job's; the check reads the last 256 manifests at most.
 
 Promise 7 holds, because the keys are per member, and no manifest or status shows the values. No feature version is needed: an earlier node

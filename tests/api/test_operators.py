@@ -202,6 +202,23 @@ def test_each_deletion_takes_effect_only_when_a_second_admin_repeats_it(cluster,
         assert sorted(entries[2:]) == sorted([("action_approved", "operator"), (audit_action, "operator")])
 
 
+def test_replacement_of_the_archive_takes_effect_only_when_a_second_admin_repeats_it(start_cluster, tmp_path):
+    initial = OperatorClient(start_cluster(node_count=2).operator_config_path)
+    first, second = ArchiveClient(add_operator(initial, "ana", "admin", tmp_path)), ArchiveClient(initial)
+    AccessClient(initial).change_policy(requires_second_admin=True)
+    current, new, other = (
+        ArchiveSettings(url=(tmp_path / name).as_uri(), key="ab" * 32) for name in ("current", "new", "other")
+    )
+    for _ in range(2):  # Neither starting nor resuming ends an archive.
+        first.configure_archive(current)
+
+    assert_awaits_second_admin(first.configure_archive, new)
+    assert_awaits_second_admin(second.configure_archive, other)
+    assert first.get_status().url == current.url
+    second.configure_archive(new)
+    assert first.get_status().url == new.url
+
+
 def test_command_with_a_retention_policy_changes_nothing_before_the_second_admin(start_cluster, tmp_path):
     federation = Federation(start_cluster(node_count=2), tmp_path)
     second = federation.operator

@@ -198,6 +198,38 @@ def test_restore_of_an_older_backup_keeps_the_recalled_objects(directory_url, st
     assert len(list_stored_ids(cluster)) == 6
 
 
+@pytest.mark.parametrize("is_partial", [False, True])
+def test_abandoned_archive_leaves_the_offloaded_replicas_that_nodes_have(
+    directory_url, start_cluster, tmp_path, is_partial
+):
+    cluster = start_cluster(node_count=2)
+    federation, config = start_federation(cluster, tmp_path), ("--config", cluster.operator_config_path)
+    run_archive_command(cluster, "configure", directory_url)
+    versions = [federation.run_round() for _ in range(2)]
+    change_retention(federation, 1, "all")
+    wait_for_object_count(cluster, 4)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    run_cluster_command(cluster, "finish-backup", tmp_path / "backup")
+    change_retention(federation, "all", "all")
+    wait_for_object_count(cluster, 6)
+    run_json_command("cluster", "nodes", "--wait", *config)
+    delete_commit_logs(cluster)
+    for node in cluster.nodes.values() if is_partial else ():
+        for path in node.config.data_directory.glob("chunks/chunks/*.1"):  # The descriptor chunks.
+            path.unlink()
+    restore_backup(cluster, tmp_path / "backup")  # It records the inputs of version 1 as offloaded.
+    change_retention(federation, "all", "all")
+
+    shutil.rmtree(tmp_path / "off site")
+    run_archive_command(cluster, "disable", "--abandon-data")
+    time.sleep(3 * StorageSettings.maintenance_interval_seconds)  # Nodes would release the objects now.
+    assert len(list_stored_ids(cluster)) == 6
+    run_json_command("cluster", "nodes", "--wait", *config)
+    if not is_partial:
+        wait_until(lambda: not any(item.unavailable_files for item in federation.operator.list_versions()))
+        assert federation.operator.replay_on_cluster(1) == versions[0].model_digest
+
+
 def test_archive_moves_only_to_a_copy_with_every_offloaded_chunk(directory_url, start_cluster, tmp_path):
     cluster, directory, copy = start_cluster(node_count=2), tmp_path / "off site", tmp_path / "copy"
     federation = start_federation(cluster, tmp_path)

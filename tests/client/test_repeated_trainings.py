@@ -61,6 +61,23 @@ def test_rejected_training_is_refused_in_any_form_and_only_for_its_member(federa
     client.upload(update, training=Training(id="b" * 64, start_version=0))
 
 
+def test_pending_upload_is_refused_if_its_training_is_rejected_meanwhile(create_federation, tmp_path):
+    def upload_and_reject(*_):
+        if not receipts:
+            receipts.append(other.upload(federation.create_update(1), training=TRAINING))
+            federation.operator.reject_input("member-00", round_number=1)
+
+    federation, receipts = create_federation(3), []
+    client = federation.clients["member-00"]
+    other = fedmerge.Client(federation.config_paths["member-00"], state_directory=tmp_path / "other")
+    client._max_single_request_bytes = 0
+    with pytest.raises(fedmerge.UploadRejectedError) as error:
+        client.upload(federation.create_update(0), on_progress=upload_and_reject, training=TRAINING)
+    assert error.value.code == "already_rejected"
+    assert federation.operator.get_status().accepted_members == ()
+    client.upload(federation.create_update(0), training=Training(id="b" * 64, start_version=0))
+
+
 def test_sketch_exists_before_the_receipt_arrives(federation, monkeypatch):
     def parse_or_crash(content, response_type):
         if response_type is fedmerge.Receipt:

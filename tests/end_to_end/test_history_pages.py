@@ -1,13 +1,17 @@
 """With ``--keep-versions``, old records leave the metadata store, and every answer stays the same."""
 
+import time
+
 import pytest
 
 from fedmerge.errors import FedmergeError
 from fedmerge.node.history import PAGE_VERSION_COUNT
+from fedmerge.storage.settings import StorageSettings
 from tests.archive.support import destroy_all_disks, run_archive_command, wait_until_archived
 from tests.end_to_end.test_deletion import list_keys, list_stored_ids
+from tests.recovery.test_lost_files import read_object_ids
 from tests.support.federations import start_federation
-from tests.support.restores import restore_backup
+from tests.support.restores import restore_backup, run_cluster_command
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 ROUND_COUNT = PAGE_VERSION_COUNT + 5
@@ -94,3 +98,28 @@ def test_archive_restores_the_pages_and_their_versions_replay(start_cluster, tmp
     sequence = [entry.sequence for entry in restored_log[: len(audit_log) + 1]]
     assert sequence == sorted(set(sequence))
     assert operator.replay_on_cluster(first.number) == first.model_digest
+
+
+def test_orphan_deletion_keeps_held_objects_whose_tombstones_are_in_a_page(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    federation, deleted = (start_federation(cluster, tmp_path, max_rounds_per_week=100) for _ in range(2))
+    operator = federation.operator
+    restore_backup(cluster)  # From now on, each deletion of a federation also deletes the orphans.
+    run_reviewed_rounds(federation, 1)
+    model_id = read_object_ids(cluster, federation, 1)["model"]
+    run_reviewed_rounds(federation, ROUND_COUNT - 2)
+    held_ids = {name: list_stored_ids(cluster, name) for name in cluster.nodes}
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    operator.change_retention(keep_inputs=1, keep_versions=5)
+    wait_until(lambda: operator.list_versions()[0].is_removed, "the removal of the first version")
+    time.sleep(StorageSettings.maintenance_interval_seconds)
+    run_reviewed_rounds(federation, 1)
+    wait_for_page(cluster)
+
+    deleted.operator.delete_federation(confirm=deleted.name, wait_seconds=0)
+    wait_until(lambda: operator.list_deletions()[0].state == "held", "the purge")
+    time.sleep(3 * StorageSettings.maintenance_interval_seconds)  # Nodes would delete the objects now.
+    assert all(object_ids <= list_stored_ids(cluster, name) for name, object_ids in held_ids.items())
+    run_cluster_command(cluster, "finish-backup", tmp_path / "backup")
+    wait_until(lambda: operator.list_deletions()[0].state == "complete", "the deletion")
+    assert model_id not in list_stored_ids(cluster)

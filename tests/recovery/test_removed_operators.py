@@ -7,6 +7,7 @@ import pytest
 from fedmerge import AuthenticationError
 from fedmerge.client import OperatorClient
 from fedmerge.client.operator_access import AccessClient
+from fedmerge.protocol.tokens import hash_token
 from tests.support.commands import run_json_command
 from tests.support.operators import add_operator, get_states
 from tests.support.restores import (
@@ -97,3 +98,17 @@ def test_log_that_arrives_after_a_forced_quorum_repeats_the_removal(start_cluste
     assert get_error_code(removal.removed) == "token_suspended"
     cluster.restart("node-3")
     removal.assert_is_in_effect()
+
+
+def test_late_log_repeats_a_shortened_lifetime(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    initial = OperatorClient(cluster.operator_config_path)
+    expired = add_operator(initial, "expired", "admin", tmp_path)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    AccessClient(initial).register_token("expired", "admin", hash_token(expired.credentials.token), 0.5)
+    wait_until(lambda: get_states(initial)["expired"] == "expired", "the token to expire")
+
+    revert_to_backup(cluster, tmp_path / "backup")
+    wait_until(lambda: get_states(initial)["expired"] != "suspended", "the suspension to end")
+    assert get_states(initial)["expired"] == "expired"
+    assert get_error_code(expired) == "token_expired"

@@ -2,9 +2,16 @@
 
 import pytest
 
-from fedmerge.metadata.store import Put
+from fedmerge.errors import ConflictError
+from fedmerge.metadata.store import Delete, Put
 from fedmerge.storage.holds import create_hold, release_hold
-from fedmerge.storage.object_index import ORPHAN_DELETION_KEY, TransactionPart, build_deletion
+from fedmerge.storage.object_index import (
+    OBJECT_PREFIX,
+    ORPHAN_DELETION_KEY,
+    TOMBSTONE_REMOVAL_MARKER,
+    TransactionPart,
+    build_deletion,
+)
 from tests.storage.storage_cluster import Upload, create_update
 from tests.support.waiting import wait_until_async
 
@@ -77,3 +84,15 @@ async def test_restarted_node_stores_no_late_replica_of_a_deleted_object(start_c
     await cluster.start_node("node1", maintenance_interval_seconds=3600)
     await upload.send_chunks(cluster.get_storage("node0"))
     assert cluster.list_object_ids() == set()
+
+
+async def test_backup_whose_hold_expired_fails_after_the_tombstone_has_moved_to_a_page(start_cluster):
+    cluster = await start_cluster(2)
+    store, upload = cluster.get_storage("node0")._collector._store, await cluster.store_upload()
+    hold_key, _ = await create_hold(store, "backup", 3600, is_enforced=True)
+    await store.commit([], [Delete(hold_key)])  # As its expiry does.
+    await cluster.apply(build_deletion(upload.object_id))
+    await create_hold(store, "backup", 3600, is_enforced=True)
+    await store.commit([], [Delete(OBJECT_PREFIX + upload.object_id), TOMBSTONE_REMOVAL_MARKER])
+    with pytest.raises(ConflictError, match="its hold has expired"):
+        await release_hold(store, "backup")

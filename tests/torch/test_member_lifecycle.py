@@ -289,6 +289,31 @@ def test_loop_saves_in_an_outage_and_outlasts_a_restore(start_cluster, tmp_path,
     assert list_accepted_members(alliance) == ("member-00",)
 
 
+def test_checkpoint_stays_valid_if_a_restore_renumbers_the_base(start_cluster, tmp_path):
+    def start_process():
+        base = (member := create_member(alliance.paths[0])).start_round()
+        member.attach_optimizer(optimizer := torch.optim.SGD(member.model.parameters(), 0.1))
+        return member, optimizer, base
+
+    cluster = start_cluster(node_count=2)
+    alliance = Alliance(partial(start_federation, cluster, tmp_path), tmp_path)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    revert_to_backup(cluster, tmp_path / "backup")
+    first, optimizer, lost_base = start_process()
+    first.compute_loss(first.model(CENTERS[:4]), torch.arange(4)).backward()
+    optimizer.step()
+    optimizer_state, training_name = optimizer.state_dict(), first.current_round.training_name
+
+    revert_to_backup(cluster, tmp_path / "backup")
+    second, optimizer, base = start_process()
+    assert base.number > lost_base.number and base.model_digest == lost_base.model_digest
+    second.model.load_state_dict(first.model.state_dict())
+    optimizer.load_state_dict(optimizer_state)
+    assert second.current_round.training_name == training_name  # Trainer and Lightning select by it.
+    second.finish_round()
+    assert list_accepted_members(alliance) == ("member-00",)
+
+
 def test_update_is_sent_again_if_a_recovery_cancels_its_round(start_cluster, tmp_path):
     cluster = start_cluster(node_count=2)
     alliance = Alliance(partial(start_federation, cluster, tmp_path), tmp_path)

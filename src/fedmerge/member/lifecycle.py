@@ -52,6 +52,7 @@ class RoundPlan:
     training_id: str | None
     is_continued: bool
     row_order: tuple[int, ...] | None = None
+    original_base_number: int | None = None  # In a continued round. A restore can have renumbered ``base``.
 
     @property
     def has_base_preprocessing(self) -> bool:
@@ -158,7 +159,7 @@ class TrainingLifecycle:
                 if number is not None:
                     base = client.get_version(resolve_base_number(versions, number, started.base_digest))
                 config = client.get_training_config(revision=revision) if revision else TrainingConfig()
-                return RoundPlan(spec, base, config, started.training_id, True, started.row_order)
+                return RoundPlan(spec, base, config, started.training_id, True, started.row_order, number)
         logger.warning(
             "The unfinished round from version %s can no longer be merged, so a new round starts.",
             number or 0,

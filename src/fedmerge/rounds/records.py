@@ -180,6 +180,7 @@ class Upload(StoredRecord):
     spec_digest: str | None = None
     origin_identifiers: tuple[str, ...] = Field(default=(), exclude_if=lambda value: not value)
     """Those of ``UploadOrigin``. Each gets a receipt key when the upload is accepted."""
+    training_id: str | None = Field(default=None, exclude_if=lambda value: not value)
     state: Literal["pending", "accepted", "rejected"] = "pending"
     reason: ErrorDetail | None = None
     was_accepted: bool = False

@@ -8,6 +8,7 @@ from fedmerge.formats.merge_request import MergeRequest, RequestInput
 from fedmerge.protocol.messages import (
     ALREADY_CANCELLED_CODE,
     ALREADY_REJECTED_CODE,
+    ErrorDetail,
     UploadOrigin,
     UploadStatus,
 )
@@ -37,18 +38,31 @@ async def find_counted_upload(
                 raise UploadRejectedError(status.reason.code, status.reason.message)
     if origin.training is None:
         return None
-    # A seeded program can repeat a rejected update's bytes in a new training, so only the id refuses.
-    if status := await _find_accepted_upload(reader, federation, member, origin.training.id):
-        if status.reason is None:
-            raise _create_duplicate_error(status.round)
-        if status.reason.code != "duplicate_update" and not await _is_lost(reader, federation, status):
-            raise UploadRejectedError(
-                ALREADY_CANCELLED_CODE if status.reason.code == "round_cancelled" else ALREADY_REJECTED_CODE,
-                f"Round {status.round} accepted this training and then rejected it with "
-                f"{status.reason.code}: {status.reason.message}",
-            )
+    if reason := await find_training_refusal(reader, federation, member, origin.training.id):
+        raise UploadRejectedError(reason.code, reason.message)
     await _refuse_overlapping_training(reader, federation, member, origin.training.start_version)
     return None
+
+
+async def find_training_refusal(
+    reader: Reader, federation: Federation, member: str, training_id: str
+) -> ErrorDetail | None:
+    """Return a reason if an update of the training counts, or was accepted and then rejected.
+
+    A seeded program can repeat a rejected update's bytes in a new training, so only the id refuses.
+    """
+    if (status := await _find_accepted_upload(reader, federation, member, training_id)) is None:
+        return None
+    if status.reason is None:
+        error = _create_duplicate_error(status.round)
+        return ErrorDetail(code=error.code, message=error.message)
+    if status.reason.code == "duplicate_update" or await _is_lost(reader, federation, status):
+        return None
+    return ErrorDetail(
+        code=ALREADY_CANCELLED_CODE if status.reason.code == "round_cancelled" else ALREADY_REJECTED_CODE,
+        message=f"Round {status.round} accepted this training and then rejected it with "
+        f"{status.reason.code}: {status.reason.message}",
+    )
 
 
 async def find_copies(reader: Reader, federation: Federation, request: MergeRequest) -> list[RequestInput]:

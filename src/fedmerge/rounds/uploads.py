@@ -15,7 +15,7 @@ from fedmerge.rounds.bases import identify_base
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Acceptance, Federation, Participation, Upload, UploadReference
 from fedmerge.rounds.repeated_merges import check_unblinded_upload
-from fedmerge.rounds.repeated_trainings import find_counted_upload
+from fedmerge.rounds.repeated_trainings import find_counted_upload, find_training_refusal
 from fedmerge.rounds.repository import Reader, Transaction
 from fedmerge.rounds.upload_status import describe_closed_round
 from fedmerge.rounds.upload_status import read_participation as read_participation
@@ -99,6 +99,7 @@ async def start_upload(
         base_version=base_version,
         spec_digest=spec_digest,
         origin_identifiers=origin.identifiers,
+        training_id=origin.training.id if origin.training else None,
     )
     pending = (*participation.pending, UploadReference(upload_id=upload.upload_id, digest=upload.digest))
     transaction.put_record(keys.get_upload_key(upload.upload_id), upload)
@@ -127,7 +128,7 @@ async def advance_upload(
     if upload.state != "pending" or upload.round != federation.round.number:
         return await resolve_upload(transaction, federation, upload)
     participation = await read_participation(transaction, federation_name, upload.round, member)
-    if reason := _find_commit_refusal(federation, upload, participation):
+    if reason := await _find_commit_refusal(transaction, federation, upload, participation):
         _reject_upload(transaction, federation, upload, participation, reason)
         upload = upload.model_copy(update={"state": "rejected", "reason": reason})
     elif confirm_chunks is not None:
@@ -160,7 +161,7 @@ async def may_commit_upload(reader: Reader, federation: Federation, upload_id: s
         read_participation(reader, federation.name, number, member),
     )
     is_current = upload.state == "pending" and upload.round == number
-    return is_current and _find_commit_refusal(federation, upload, participation) is None
+    return is_current and await _find_commit_refusal(reader, federation, upload, participation) is None
 
 
 async def reject_pending_upload(
@@ -268,8 +269,8 @@ def _remove_upload(participation: Participation, upload_id: str) -> tuple[Upload
     return tuple(reference for reference in participation.pending if reference.upload_id != upload_id)
 
 
-def _find_commit_refusal(
-    federation: Federation, upload: Upload, participation: Participation
+async def _find_commit_refusal(
+    reader: Reader, federation: Federation, upload: Upload, participation: Participation
 ) -> ErrorDetail | None:
     if participation.accepted is not None:
         # If a concurrent request committed this same upload, the guard on the upload forces another attempt.
@@ -279,6 +280,8 @@ def _find_commit_refusal(
     if upload.base_version < federation.oldest_base_version:
         message = f"A rollback followed base_version {upload.base_version}. Train from the latest version."
         return ErrorDetail(code="base_version_too_old", message=message)
+    if upload.training_id and participation.rejections:  # Another job of the training can have committed.
+        return await find_training_refusal(reader, federation, upload.member, upload.training_id)
     return None
 
 

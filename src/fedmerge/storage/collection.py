@@ -3,8 +3,10 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from fedmerge.archive.records import ARCHIVE_KEY
+from fedmerge.errors import NotFoundError
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore
 from fedmerge.storage.chunk_store import ChunkStore
@@ -16,6 +18,7 @@ from fedmerge.storage.object_index import (
     UNCOMMITTED_PREFIX,
     ObjectIndex,
     build_deletion,
+    change_object,
 )
 from fedmerge.storage.volume_registry import VolumeRegistrar
 
@@ -71,17 +74,27 @@ class GarbageCollector:
         await self._release_offloaded_objects()
 
     async def _release_offloaded_objects(self) -> None:
-        """Unlike a deletion, this allows the writes that follow a recall, which changes the record."""
+        """Unlike a deletion, this allows the writes that follow a recall, which changes the record.
+
+        Only the configured archive replaces replicas, so those of an abandoned one are recalled instead.
+        """
         if not (offloaded := self._object_index.offloaded.copy()):
             return
-        archive = await self._store.get(ARCHIVE_KEY.path)
-        if archive and ARCHIVE_KEY.decode_record(archive.value).is_paused:
+        archive_entry = await self._store.get(ARCHIVE_KEY.path)
+        archive = ARCHIVE_KEY.decode_record(archive_entry.value) if archive_entry else None
+        if archive and archive.is_paused:
             return  # A recovery can have lost a recall, after which the nodes have the only copies.
         hold_revision = await find_oldest_hold(self._store)
         stored_indices = await asyncio.to_thread(self._chunk_store.list_chunk_indices)
         for object_id in stored_indices.keys() & offloaded.keys():
             indices, revision = stored_indices[object_id], offloaded[object_id].revision
-            if revision < hold_revision:
+            if archive is None or archive.archive_id != offloaded[object_id].archive_id:
+                guard = KeyUnchanged(ARCHIVE_KEY.path, archive_entry.revision if archive_entry else 0)
+                with suppress(NotFoundError):  # The operator has given up the chunks that repair cannot find.
+                    await change_object(
+                        self._store, object_id, [guard], is_offloaded=False, is_declared_lost=True
+                    )
+            elif revision < hold_revision:
                 self._chunk_store.start_release(object_id, indices)
                 try:
                     entry = await self._store.get_confirmed(OBJECT_PREFIX + object_id)
@@ -93,15 +106,16 @@ class GarbageCollector:
     async def _delete_orphans(self) -> bool:
         """Return whether the disk has no orphan left.
 
-        A peer's tombstone makes an orphan look like any deleted object, which a hold can keep.
+        Orphans are deleted only through tombstones, so that holds apply: an object whose tombstone has moved
+        to a history page is an orphan too, and a running backup can need it.
         """
         orphan_ids = await self._find_orphans()
         if orphan_ids and await self._store.get(RECOVERY_HOLD_KEY):
             return False
         for object_id in orphan_ids:  # The tombstone deletes a replica that a restore brings back.
             await delete_uncommitted_object(self._store, UNCOMMITTED_PREFIX + object_id)
-        await asyncio.to_thread(self._chunk_store.delete_objects, orphan_ids)
-        deleted_ids = set(self._object_index.tombstone_revisions)
+        await self._object_index.refresh()
+        deleted_ids = orphan_ids | self._object_index.tombstone_revisions.keys()
         await self._apply_tombstones()
         return deleted_ids.isdisjoint(await asyncio.to_thread(self._chunk_store.list_object_ids))
 

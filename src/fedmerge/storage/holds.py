@@ -15,7 +15,7 @@ import uuid
 
 from fedmerge.errors import ConflictError
 from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore, PrefixUnchanged, Put
-from fedmerge.storage.object_index import ObjectIndex
+from fedmerge.storage.object_index import TOMBSTONE_REMOVAL_MARKER, ObjectIndex
 from fedmerge.system import MAX_CLOCK_SKEW_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -73,10 +73,13 @@ async def release_hold(store: MetadataStore, name: str) -> None:
 
 
 async def _has_tombstone(store: MetadataStore, start_revision: int, stop_revision: float) -> bool:
+    """A tombstone that has moved to a history page since ``start_revision`` can have had any revision."""
     if start_revision >= stop_revision:
         return False
     object_index = ObjectIndex(store)
     await object_index.refresh()
+    if (removal := await store.get(TOMBSTONE_REMOVAL_MARKER.key)) and removal.revision > start_revision:
+        return True
     return any(
         start_revision < revision < stop_revision for revision in object_index.tombstone_revisions.values()
     )

@@ -50,7 +50,7 @@ class StoredObject(StoredRecord):
     ``NodeRecord.generation``, which tells a retired node from a later one with its name.
     ``replaced_disk_indices`` lists the chunks that were found nowhere, but can be on a holder's earlier disk.
     ``replacement_id`` names an object with the whole file whose ``FileLayout`` starts in this one.
-    With ``is_declared_lost``, a recovery has continued without the missing chunks, which can still return.
+    With ``is_declared_lost``, the operator has continued without the missing chunks, which can still return.
     ``archive_id`` names the off-site archive that has all chunks, except its ``unarchived_indices``.
     With ``is_offloaded``, no node keeps them.
     With ``has_descriptor_chunk``, the last chunk is the upload's descriptor, which the metadata store lacks.

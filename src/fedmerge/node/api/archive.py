@@ -49,9 +49,14 @@ async def configure_archive(call: Call) -> None:
 
     async def write_record(transaction: Transaction) -> None:
         await call.require_upgraded(transaction, "an archive")
-        previous = await transaction.read_record(ARCHIVE_KEY)
+        previous, call.approval_action = await transaction.read_record(ARCHIVE_KEY), None
         if previous and (previous.archive_id != identity.archive_id or _is_moved(previous, settings)):
             transaction.include_operations([await _require_unneeded(node, previous, copied)], [])
+            call.approval_action = (  # For ``previous``, this has the effect of ``disable_archive``.
+                f"replace the archive {previous.settings.url} with "
+                f"{' at '.join(map(str, filter(None, settings.location)))} "
+                f"and abandons_data={bool(request.abandons_data)}"
+            )
         if previous is None or previous.identity != identity or _is_moved(previous, settings):
             transaction.delete_record(PROGRESS_KEY)
         record = ArchiveRecord(

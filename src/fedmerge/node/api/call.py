@@ -80,6 +80,7 @@ class Call:
         self.token_hash = hash_request_token(request)
         self.has_initial_token = hmac.compare_digest(self.token_hash, node.config.operator_token_hash)
         self.body_digest = ""  # A handler that reads a binary body sets this before ``run_command``.
+        self.approval_action: str | None = None  # Set by a transaction whose stored state needs an approval.
         self._body: Schema | None = None
         self._route = route
         self._start_time = time.monotonic()
@@ -269,11 +270,12 @@ class Call:
         return FederationKeys(self.federation.name).get_request_log_key(self.member)
 
     async def _review_action(self, transaction: Transaction) -> request_log.Refusal | None:
-        field = self._route.approval_field
-        if self._route.approval_action is None or (field and getattr(self._body, field) is None):
-            return None
+        field, action = self._route.approval_field, self.approval_action
+        if action is None:
+            if self._route.approval_action is None or (field and getattr(self._body, field) is None):
+                return None
+            action = self._route.approval_action.format(**self.request.match_info, body=self._body)
         name = self.request.match_info.get("federation")
-        action = self._route.approval_action.format(**self.request.match_info, body=self._body)
         if isinstance(self._body, FederationOptions):
             staged_ids = (value for key, value in self._body if key.endswith("_id") and value)
             records = {key: await transaction.read_record(get_staged_model_key(key)) for key in staged_ids}

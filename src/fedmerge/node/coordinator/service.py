@@ -1,6 +1,7 @@
 """Everything that a node does while it holds the lease."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import numpy as np
@@ -23,6 +24,7 @@ from fedmerge.rounds import replays
 from fedmerge.rounds.merge_requests import read_version_request
 from fedmerge.rounds.recovery.continuation import release_recovery_hold
 from fedmerge.rounds.removal import cleanup, purging
+from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.versions import read_merged_version
 from fedmerge.storage.shared_tensors import read_model_offsets
 
@@ -51,9 +53,9 @@ async def coordinate_cluster(node: NodeContext, activities: Activities, resign_l
         )
 
     async def clean_up_storage() -> None:
-        names = await repository.list_federation_names()
-        # Concurrent reads share one request to the store.
-        await run_for_each(partial(cleanup.clean_up_federation, repository), names, _CLEANUP_CONCURRENCY)
+        await run_for_each_federation(repository, partial(cleanup.clean_up_federation, repository))
+
+    async def delete_unused_models() -> None:
         if await release_recovery_hold(repository):
             await cleanup.delete_expired_models(repository)
 
@@ -61,9 +63,7 @@ async def coordinate_cluster(node: NodeContext, activities: Activities, resign_l
         await run_migrations(node)
 
     async def write_history_pages() -> None:
-        await run_for_each(
-            node.history.write_pages, await repository.list_federation_names(), _CLEANUP_CONCURRENCY
-        )
+        await run_for_each_federation(repository, node.history.write_pages)
 
     async def advance_deletions() -> None:
         await purging.advance_deletions(repository, node.membership)
@@ -71,12 +71,33 @@ async def coordinate_cluster(node: NodeContext, activities: Activities, resign_l
     async with TaskSet() as drivers, TaskSet() as replay_tasks, asyncio.TaskGroup() as group:
         group.create_task(node.activity.repeat_poll(start_tasks, _DISCOVERY_INTERVAL_SECONDS))
         group.create_task(repeat_step(clean_up_storage, _CLEANUP_INTERVAL_SECONDS))
+        group.create_task(repeat_step(delete_unused_models, _CLEANUP_INTERVAL_SECONDS))
         group.create_task(repeat_step(migrate_data, _MIGRATION_INTERVAL_SECONDS))
         group.create_task(node.activity.repeat_poll(advance_deletions, _DISCOVERY_INTERVAL_SECONDS))
         group.create_task(repeat_step(write_history_pages, _HISTORY_INTERVAL_SECONDS))
         group.create_task(monitor_cluster(node))
         group.create_task(maintain_archive(node))
         group.create_task(maintain_voters(node))
+
+
+async def run_for_each_federation(repository: Repository, step: Callable[[str], Awaitable[None]]) -> None:
+    """Run ``step`` for every name, and then raise the first error of a federation that still exists.
+
+    A deletion removes the records that a concurrent ``step`` reads, so that step can fail in any way.
+    """
+    errors: dict[str, Exception] = {}
+
+    async def run_step(name: str) -> None:
+        try:
+            await step(name)
+        except Exception as error:
+            errors[name] = error
+
+    # Concurrent reads share one request to the store.
+    await run_for_each(run_step, await repository.list_federation_names(), _CLEANUP_CONCURRENCY)
+    for name, error in errors.items():
+        if await repository.find_federation(name):
+            raise error
 
 
 async def _run_replay(

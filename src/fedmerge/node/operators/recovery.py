@@ -3,6 +3,8 @@
 The initial operator needs no suspension, because its token hash is in the nodes' configuration.
 """
 
+import math
+
 from fedmerge.metadata.commit_log import LogContent
 from fedmerge.node.operators.records import OPERATORS_KEY, OperatorTable, read_operator_table
 from fedmerge.rounds.recovery.suspension import Suspension, find_added_nodes
@@ -43,8 +45,8 @@ async def apply_late_log(repository: Repository, node_name: str, log: LogContent
                 transaction.add_audit_entry("operator_removed", None, operator=operator.name)
         suspension = table.suspension
         if suspension and log.snapshot.epoch.number < suspension.epoch_number:
-            if log.snapshot.position > suspension.position and logged.requires_second_admin:
-                changed = changed.model_copy(update={"requires_second_admin": True})
+            if log.snapshot.position > suspension.position:
+                changed = _repeat_restrictions(changed, logged)
             if logged.suspension is None:  # Otherwise that log can lack removals itself.
                 suspension = suspension.count_log(node_name, log, added_names)
             if suspension.is_resolved:
@@ -56,3 +58,15 @@ async def apply_late_log(repository: Repository, node_name: str, log: LogContent
             transaction.put_record(OPERATORS_KEY, changed)
 
     await repository.run_transaction(apply_log)
+
+
+def _repeat_restrictions(table: OperatorTable, later: OperatorTable) -> OperatorTable:
+    """Return ``table`` with the earlier expiry of each token, and with the second-admin rule of ``later``."""
+    operators = dict(table.operators_by_token_hash)
+    for token_hash in operators.keys() & later.operators_by_token_hash.keys():
+        stored, logged = operators[token_hash], later.operators_by_token_hash[token_hash]
+        if (logged.expires_at or math.inf) < (stored.expires_at or math.inf):
+            operators[token_hash] = logged.model_copy(update={"is_suspended": stored.is_suspended})
+    is_required = table.requires_second_admin or later.requires_second_admin
+    changes = {"operators_by_token_hash": operators, "requires_second_admin": is_required}
+    return table.model_copy(update=changes)

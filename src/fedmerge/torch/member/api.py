@@ -278,6 +278,7 @@ class Member:
                 plan.has_base_preprocessing,
                 plan.row_order,
                 self._state.record_row_order,
+                plan.original_base_number,
             )
             self._training.start_round(prepared.start, settings)
         self._has_unfinished_round = True

@@ -21,11 +21,12 @@ logger = logging.getLogger("fedmerge")
 _UNCHANGED_TOLERANCE = 1e-6
 
 
-def _name_base(start: StartingPoint) -> str:
+def _name_base(start: StartingPoint, number: int | None) -> str:
     if start.model is None:
         return "the member's own initial weights"
     digest = getattr(start.version, "model_digest", "")
-    return f"version {getattr(start.version, 'number', start.version)} (digest {digest[:12]})"
+    label = getattr(start.version, "number", start.version) if number is None else number
+    return f"version {label} (digest {digest[:12]})"
 
 
 class ProgressTracker:
@@ -46,7 +47,7 @@ class ProgressTracker:
         self._requires_checkpoint = requires_checkpoint
         self._trainer, self._data, self._ranks, self._settings = trainer, data, ranks, settings
         self._starting_weights = WeightExcerpt(trainer.model)
-        self.base_name = _name_base(start)
+        self.base_name = _name_base(start, settings.original_base_number)
         self.training_id = settings.training_id
         self.is_lost = False
 

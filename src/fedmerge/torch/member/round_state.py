@@ -35,6 +35,7 @@ class RoundSettings:
     checks_input_scale: bool = True
     row_order: tuple[int, ...] | None = None
     record_row_order: Callable[[tuple[int, ...]], None] | None = None
+    original_base_number: int | None = None  # Checkpoints have it, also after a restore renumbers the base.
 
 
 @dataclass(frozen=True)
