@@ -32,6 +32,8 @@
 | Bug | Test |
 | --- | --- |
 | Version 1 from independent starts of a narrow network is below most members | `tests/known_issues/test_independent_starts.py::test_first_version_from_independent_starts_beats_the_median_member` |
+| [Version 1 of a fine-tuned network without an initial model is below its members](untested-reference-without-base.md) | `tests/known_issues/test_separable_networks.py::test_first_version_of_a_fine_tuned_network_without_a_base_beats_the_median_member` |
+| [Version 1 of an untrained, deep depthwise network is below its members](grouped-convolution-statistics.md) | `tests/known_issues/test_separable_networks.py::test_first_version_from_an_untrained_initial_model_beats_the_median_member` |
 | Degenerate features lower a version below its base | `tests/known_issues/test_small_federations.py::test_version_with_nearly_constant_features_keeps_the_accuracy_of_its_base` |
 | A member's unit order changes the predictions | `tests/known_issues/test_small_federations.py::test_unit_order_of_one_member_does_not_change_the_predictions` |
 | Late statistics lower a version below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_the_only_member_with_several_classes_is_late` |
@@ -240,6 +242,8 @@ Each file names its tests. A case that remains is among the open bugs.
 - [Rollbacks, cancellations and restores ended `iterate_rounds`](unattended-loop-ends.md)
 - [The extrapolation overshot members that had converged](extrapolation-overshoots.md)
 - [Version 1 from independent starts was below most members](independent-starts-below-most-members.md)
+- [A merge without a base used the reference inputs untested](untested-reference-without-base.md)
+- [The BatchNorm statistics of a grouped convolution did not fit its merged filters](grouped-convolution-statistics.md)
 - [The classifier did not fit a fine-tuned transformer](unchecked-merged-features.md)
 - [Stores got an unreviewed classifier as approved](unreviewed-refit-served-as-approved.md)
 - [A published `weight_norm` head did not have the manifest's objective](weight-norm-objective.md)

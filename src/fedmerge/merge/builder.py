@@ -76,7 +76,7 @@ def build_guarded_graph(plan: MergePlan, rules: MergeRules) -> TaskGraph:
     outliers, measurement = tasks[-1], None
     is_fitted = any(supports_discriminant(plan, item) for item in list_components(plan.spec))
     if is_fitted and list_measured_inputs(plan):
-        measurement = Measurement(plan, outliers.key, rules.reference_parameters)
+        measurement = Measurement(plan, alignment, outliers.key, rules.reference_parameters)
     late_tasks = build_late_tasks(plan, outliers, measurement, rules)
     tasks += [*(measurement.tasks if measurement else ()), *late_tasks]
     outliers, check = (outliers, *late_tasks)[-1], None

@@ -9,7 +9,7 @@ from pathlib import Path
 from fedmerge.merge import released
 
 SOURCE_DIGEST = "cc424aa03203b01b5ecb8582d37e0be011d3cccdd1392bced7b1b0e021795d81"
-ALGORITHM_4_SOURCE_DIGEST = "18b3d3f838cdbb4135e4064d8444e9022005111150aa62c674faa2d090ca8c5e"
+ALGORITHM_4_SOURCE_DIGEST = "cef15109bc9dcec259ee9c14cbb7b2c21e6fd3d2d928dbc2007339d485d18218"
 
 
 def compute_source_digest(is_algorithm_4=False):

@@ -107,6 +107,33 @@ def compute_norm_ratios(inputs: AlignedInputs, merged_norms: Array, norms: Array
     return ratios
 
 
+def has_normalized_input(spec: ModelSpec, layer: LayerSpec) -> bool:
+    """Return whether the layer that runs before ``layer`` is a BatchNorm."""
+    index = spec.layers.index(layer)
+    return index > 0 and spec.layers[index - 1].kind == "batch_norm"
+
+
+def rescale_statistics(
+    inputs: AlignedInputs, layer: LayerSpec, batch_norm: LayerSpec, merged: Arrays
+) -> Arrays:
+    """Predict the statistics of the outputs of a ``merged`` grouped convolution with a normalised input.
+
+    That input has about the same moments in all models. So the running means differ because the filters do,
+    and their scatter is no part of the merged filter's variance. With the q of ``compute_norm_ratios``:
+
+        running_mean = Σ n_k (μ_k - b_k) + b
+        running_var  = q Σ n_k var_k
+    """
+    assert layer.weight is not None
+    means, variances = _read_statistics(inputs, batch_norm)
+    mean = inputs.average(means - inputs.stack_vectors(layer.bias, means.shape[1]))
+    if layer.bias:
+        mean += merged[layer.bias].astype(np.float64)
+    norms = np.array([_summarize_weight(inputs.read_aligned(i, layer.weight))[1] for i in inputs.indices])
+    norm_ratios = compute_norm_ratios(inputs, _summarize_weight(merged[layer.weight])[1], norms)
+    return _round_statistics(inputs, batch_norm, mean, norm_ratios * inputs.average(variances))
+
+
 def refit_statistics(
     inputs: AlignedInputs, layer: LayerSpec, batch_norm: LayerSpec, merged: Arrays
 ) -> Arrays:

@@ -8,9 +8,11 @@ import numpy as np
 from fedmerge.formats.spec import LayerSpec
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.batch_norm import (
+    has_normalized_input,
     has_statistics,
     pool_statistics,
     refit_statistics,
+    rescale_statistics,
     shift_pooled_statistics,
 )
 from fedmerge.merge.averaging.buffers import compute_singular_vectors, vote_on_buffer
@@ -83,6 +85,10 @@ class AveragedComponent:
                     tensors |= shift_pooled_statistics(inputs, layer, batch_norm, tensors)
                 elif layer.supports_kronecker:
                     tensors |= refit_statistics(inputs, layer, batch_norm, tensors)
+                elif inputs.parameters.rescales_grouped_statistics and has_normalized_input(
+                    inputs.plan.spec, layer
+                ):
+                    tensors |= rescale_statistics(inputs, layer, batch_norm, tensors)
                 else:
                     tensors |= pool_statistics(inputs, batch_norm)
         for norm in component.spectral_norms:

@@ -16,6 +16,8 @@ class AveragingParameters:
     diagonal_damping: float = 0.01
     batch_norm_source_damping: float = 1.0
     input_mean_ridge: float = 0.001
+    rescales_grouped_statistics: bool = True
+    """Whether a BatchNorm's statistics are predicted for the merged filters of a grouped convolution."""
 
     input_damping: float = 0.6
     max_input_damping_without_base: float = 0.1

@@ -35,7 +35,7 @@ from fedmerge.merge.kernels.floats import sum_rows
 from fedmerge.merge.permutation import get_tensor_groups
 from fedmerge.merge.reads import ReadBlocks, join_reads
 from fedmerge.merge.reference.passes import DISTRIBUTION_KEY, REFINED_BATCHES_KEY
-from fedmerge.merge.reference.tasks import Measurement
+from fedmerge.merge.reference.tasks import DECISION_KEY, Measurement
 from fedmerge.merge.rules import MergeRules
 from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT, normalize_weights
 from fedmerge.merge.subset import SubsetContext, select_inputs
@@ -90,10 +90,12 @@ class BackboneFit:
             condition_key=MOVED_KEY,
             has_sparse_reads=True,
         )
+        tasks = [_skip_if_selected(task) if task.key == DECISION_KEY else task for task in tasks]
         keys = [task.key for task in tasks]
         is_too_large = self._passes.sample_count > compute_max_held_count(self._plan.spec, self._parameters)
         if DISTRIBUTION_KEY not in keys or is_too_large:
-            return [*tasks, selecting]
+            index = keys.index(DECISION_KEY) if DECISION_KEY in keys else len(keys)
+            return [*tasks[:index], selecting, *tasks[index:]]
         index = keys.index(DISTRIBUTION_KEY)
         size = -(-self._parameters.refined_sample_count // self._backbone.batch_size)
         factor_keys = [
@@ -282,6 +284,15 @@ class _UnrefinedContext:
 
     def get_result(self, task_key: str) -> Arrays:
         return self.context.get_result(_POOLED_KEY if task_key == DISTRIBUTION_KEY else task_key)
+
+
+def _skip_if_selected(decision: Task) -> Task:
+    """Only regressions map class statistics to a fitted backbone, so a selection accepts the reference."""
+
+    def decide(context: TaskContext) -> Arrays:
+        return context.get_result(_SELECTION_KEY) or decision.function(context)
+
+    return replace(decision, function=decide, dependencies=(*decision.dependencies, _SELECTION_KEY))
 
 
 def _join_batches(keys: Sequence[str], context: TaskContext) -> Arrays:

@@ -14,6 +14,12 @@ class ReferenceParameters:
     probe_count: int = 7
     """The number of inputs whose own class means test the reference."""
     min_explained_variance: float = 0.05
+    min_fine_tuned_cosine: float = 0.9
+    """Without a base, the reference is tested if the aligned weights have this mean cosine; inf for never."""
+    min_class_cosine: float = 0.4
+    """In that test, between the predicted and the uploaded means of the classes that two inputs share."""
+    exact_residual_fraction: float = 0.05
+    """A regression whose residuals have at most this fraction of the variance passes that test."""
     max_noise_variance: float = 0.25
     """With more blinding noise, the feature maps do not predict the merged features."""
     min_distinct_sample_count: int = 16

@@ -14,6 +14,7 @@ import numpy as np
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.reference import MAX_FEATURE_COUNT, get_features_key, has_large_backbone
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS, FEATURE_MAP_KEYS, NOISE_VARIANCE_KEY
+from fedmerge.merge.alignment import Alignment
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TensorReference
 from fedmerge.merge.omission import is_omitted_by_all
 from fedmerge.merge.reference.diversity import build_diversity_tasks
@@ -31,11 +32,12 @@ from fedmerge.merge.reference.regression import (
     pool_scores,
     substitute_feature_map,
 )
+from fedmerge.merge.reference.shared_classes import SharedClassTest
 
 REGRESSIONS_PREFIX = "reference/regressions/"
 LATE_SUFFIX = "-late"
 """After a late input's digest, it names the regression of the base's features on those of that input."""
-_DECISION_KEY = "reference/decision"
+DECISION_KEY = "reference/decision"
 _SECONDS_PER_PRODUCT = 2e-11
 _TASK_SECONDS = 0.1
 
@@ -84,11 +86,13 @@ def decode_regressions(results: Iterable[Arrays]) -> dict[str, Regression]:
 class Measurement:
     """``plan`` must have measured inputs. ``tasks`` are those that all candidates share.
 
-    ``decision_key`` is None if no input has a base, so that nothing can test the reference. ``file_key``
-    names the test of the operator's file, if there is one.
+    ``decision_key`` is None if nothing can test the reference. ``file_key`` names the test of the operator's
+    file, if there is one.
     """
 
-    def __init__(self, plan: MergePlan, outlier_key: str, parameters: ReferenceParameters) -> None:
+    def __init__(
+        self, plan: MergePlan, alignment: Alignment, outlier_key: str, parameters: ReferenceParameters
+    ) -> None:
         assert plan.spec.backbone is not None
         self._plan, self._parameters, self._outlier_key = plan, parameters, outlier_key
         self.tensor_names, self._uploaded_key = plan.spec.backbone.tensor_names, get_uploaded_key(plan)
@@ -106,8 +110,14 @@ class Measurement:
             self._add_passes([] if self._uploaded_key else self._list_models(probes))
             reads, keys = self._list_feature_sources(probes)
             keys += (self.file_key,) if self.file_key else ()
-            self.tasks.append(Task(_DECISION_KEY, partial(self._test_reference, probes), reads, keys))
-            self.decision_key = _DECISION_KEY
+            self.tasks.append(Task(DECISION_KEY, partial(self._test_reference, probes), reads, keys))
+            self.decision_key = DECISION_KEY
+        elif not plan.has_base and len(self._indices) > 1 and parameters.min_fine_tuned_cosine <= 1:
+            probes = [part[0] for part in split_evenly(self._indices, parameters.probe_count)]
+            self._add_passes(probes)
+            test = SharedClassTest(plan, alignment, self.passes, probes, parameters)
+            self.tasks.append(test.build_task(DECISION_KEY))
+            self.decision_key = DECISION_KEY
         models = [BASE_INDEX] if plan.has_base and self._base_source is None else []
         self._add_passes(models if self._uploaded_key else [*models, *self._list_models(self._indices)])
         is_costly = self._uploaded_key and plan.spec.backbone_cost >= parameters.min_packed_cost
@@ -129,7 +139,7 @@ class Measurement:
         if len(conditions) > 1:
             function = partial(combine_conditions, conditions)
             tasks.append(
-                Task(f"{_DECISION_KEY}/{name}", function, (), conditions, condition_key=condition_key)
+                Task(f"{DECISION_KEY}/{name}", function, (), conditions, condition_key=condition_key)
             )
         condition_key = tasks[0].key if tasks else next(iter(conditions), None)
         model = {tensor_name: tensor_keys.get(tensor_name, BASE_INDEX) for tensor_name in self.tensor_names}

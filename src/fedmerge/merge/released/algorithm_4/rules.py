@@ -16,6 +16,7 @@ from fedmerge.merge.released.algorithm_4.estimation import estimate_classes
 from fedmerge.merge.rules import MergeRules
 
 _AVERAGING_PARAMETERS = AveragingParameters(
+    rescales_grouped_statistics=False,
     min_mean_step_change_count=0,
     ignores_weight_decay=False,
     dithers_exposed_rows=False,
@@ -35,7 +36,11 @@ _CLASSIFIER_PARAMETERS = ClassifierParameters(
     pools_during_reference_pass=False,
 )
 _REFERENCE_PARAMETERS = ReferenceParameters(
-    min_distinct_sample_count=0, checked_sample_count=0, shrinks_toward_base=False, min_packed_cost=math.inf
+    min_distinct_sample_count=0,
+    checked_sample_count=0,
+    shrinks_toward_base=False,
+    min_fine_tuned_cosine=math.inf,
+    min_packed_cost=math.inf,
 )
 
 
