@@ -22,4 +22,8 @@ with a linear, a cosine and an ArcFace head. `catalog-small` has the same accura
 
 **Cost.** In a long absence, those classes take up to 1% of the others' samples. Nothing changes with a frozen backbone, with under 2.5% of the classes absent, or if they take that share already.
 
+A round with an input of unfamiliar images uses no margin. That input's means had made an absent class take the samples of a class that only it described
+(`tests/merge/test_outliers.py::test_unfamiliar_images_teach_only_new_classes_if_the_base_recognises_the_others`). That class's margin still falls from 14.7 to 1.7 logits,
+because the base recognises the unfamiliar mean by chance.
+
 **Test.** `tests/torch/test_partial_rounds.py::test_full_steps_of_a_trained_backbone_keep_well_separated_absent_classes`.

@@ -14,7 +14,7 @@ from fedmerge.merge.averaging.parameters import AveragingParameters
 from fedmerge.merge.averaging.substituted_rows import SubstitutedRowContext
 from fedmerge.merge.classifier.layer import supports_discriminant
 from fedmerge.merge.graph import Arrays, MergePlan, TaskContext
-from fedmerge.merge.outliers.exclusive_classes import hide_unusable_rows
+from fedmerge.merge.outliers.exclusive_classes import has_unfamiliar_input, hide_unusable_rows
 from fedmerge.merge.outliers.tasks import SINGLE_CLASSES_KEY, TRAINED_BACKBONE_KEY
 from fedmerge.merge.permutation import find_common_permutations, get_tensor_groups, is_identity
 from fedmerge.merge.rare_changes import hide_rare_changes, measure_withheld_mismatch
@@ -43,6 +43,7 @@ def read_accepted_inputs(
         has_stable_features=bool(outliers.get(STABLE_FEATURES_KEY, False)),
         has_single_classes=bool(outliers[SINGLE_CLASSES_KEY]),
         has_trained_backbone=bool(outliers[TRAINED_BACKBONE_KEY]),
+        has_unfamiliar_input=has_unfamiliar_input(outliers),
     )
 
 

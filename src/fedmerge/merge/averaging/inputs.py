@@ -82,6 +82,7 @@ class AlignedInputs:
     has_stable_features: bool = False
     has_trained_backbone: bool = False
     has_single_classes: bool = False
+    has_unfamiliar_input: bool = False
     _first_held_rows: dict[tuple[int, str], int] = field(default_factory=dict, init=False)
     _prefixes: dict[tuple[int, str, int], Array] = field(default_factory=dict, init=False)
 

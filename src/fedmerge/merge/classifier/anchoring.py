@@ -403,7 +403,9 @@ def create_anchors(
         )
     )
     row_map = RowMap(mean_row, change, classes.center, move.center)
-    fraction = parameters.absent_margin_fraction * inputs.step * inputs.has_trained_backbone
+    # Unfamiliar images lie apart from the other samples of their classes, so they show no unused margin.
+    uses_margin = inputs.has_trained_backbone and not inputs.has_unfamiliar_input
+    fraction = parameters.absent_margin_fraction * inputs.step * uses_margin
     return anchor, replace(
         anchor, read_base=lambda: row_map.map_head(read_base(), has_free_bias), margin_fraction=fraction
     )

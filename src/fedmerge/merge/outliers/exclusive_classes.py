@@ -67,9 +67,12 @@ def agrees_with_base(inputs: AlignedInputs, layer: LayerSpec, classes: Array, me
     return np.asarray(is_recognized | ~find_encoded_classes(weight)[own_rows])
 
 
+def has_unfamiliar_input(outlier_result: Arrays) -> bool:
+    return any(name.startswith(USABLE_ROWS_PREFIX) for name in outlier_result)
+
+
 def hide_unusable_rows(context: TaskContext, outlier_result: Arrays) -> TaskContext:
-    has_masks = any(name.startswith(USABLE_ROWS_PREFIX) for name in outlier_result)
-    return _MaskedCountContext(context, outlier_result) if has_masks else context
+    return _MaskedCountContext(context, outlier_result) if has_unfamiliar_input(outlier_result) else context
 
 
 @dataclass(frozen=True)
