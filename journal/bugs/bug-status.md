@@ -80,6 +80,7 @@
 | A moderately diverged majority is merged | `tests/known_issues/test_screening.py::test_majority_that_diverged_moderately_is_rejected` |
 | Random weights without a gain are not rejected | `tests/known_issues/test_screening.py::test_random_weights_with_a_step_count_are_rejected` |
 | An honest member that learns most is discounted | `tests/known_issues/test_screening.py::test_only_member_that_learns_with_a_loss_function_keeps_its_weight` |
+| [A JAX member that normalises in `apply` is rejected](jax-normalization-in-apply.md) | `tests/jax/checks.py::test_normalization_inside_apply_reports_no_other_input_scale` |
 | An embedding model is taken for a classifier | `tests/known_issues/test_ambiguous_inputs.py::test_unnormalized_embedding_model_with_labels_below_its_width_is_refused` |
 | A refused program has already reported | `tests/known_issues/test_ambiguous_inputs.py::test_program_that_is_refused_for_its_normalization_leaves_no_report` |
 | A title becomes a class | `tests/known_issues/test_ambiguous_inputs.py::test_title_without_a_known_word_is_refused` |
@@ -89,6 +90,11 @@
 
 | Bug | Test |
 | --- | --- |
+| `start_round` overwrites a loaded checkpoint | `tests/torch/test_member_checkpoints.py::test_model_checkpoint_that_start_round_overwrites_must_be_loaded_again` |
+| An average of Lightning checkpoints has the wrong class order | `tests/integrations/test_row_order.py::test_average_of_checkpoints_in_a_round_of_the_script_keeps_its_classes` |
+| A script's own `state_dict` has the catalog's order | `tests/integrations/test_row_order.py::test_state_dictionary_in_a_round_of_the_script_follows_its_labels` |
+| A merged `peft` model skips a version's adapters | `tests/torch/test_peft_exports.py::test_unmerged_weights_load_into_a_merged_model_with_other_base_weights` |
+| A copy of a killed export has dangling links | `tests/client/test_file_switch.py::test_visible_entries_of_a_killed_export_are_complete` |
 | A script's own `state_dict` has the catalog's rows | `tests/integrations/test_row_order.py::test_state_dictionary_of_a_member_with_a_part_of_the_catalog_follows_its_labels` |
 
 ### Resources that no limit counts
@@ -196,7 +202,6 @@ Each file names its tests. A case that remains is among the open bugs.
 - [An interrupted export mixed two versions](interrupted-export-mixes-versions.md)
 - [A JAX member continued a round whose base was refused](jax-continues-unmergeable-round.md)
 - [A layer that an Optax optimizer froze was moved and uploaded](jax-frozen-layer-moves.md)
-- [A JAX member that normalised inside `apply` was rejected](jax-normalization-in-apply.md)
 - [Files at and beyond the documented limits](large-files-and-specs.md)
 - [A restore or the archive lacked a large spec](large-spec-is-lost.md)
 - [`load_version` in the body of `iterate_rounds` discarded the training](load-version-in-the-round-loop.md)
@@ -215,6 +220,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [An earlier backup of the same history counted as diverged](paged-audit-entry-counts-as-divergence.md)
 - [A history page took the tombstones of a later erasure](page-moves-erasure-tombstones.md)
 - [An export of a `peft` model lacked its adapters or all weights](peft-export-without-adapters.md)
+- [After a restore, an update of the wrong shape raised `ValueError`](wrong-shape-after-restore.md)
 - [A recovery understated its losses](recovery-understated-its-losses.md)
 - [A refitted model had the previous preprocessing](refitted-model-with-previous-preprocessing.md)
 - [A rejected training of SDK 0.4.0 was uploaded again](rejected-training-of-earlier-release.md)

@@ -8,9 +8,11 @@ remaining steps.
 **Cause.** Only the optimizer's state had a round's progress, so nothing distinguished a checkpoint from initial weights.
 
 **Fix.** Rank 0 records 64 elements of up to about 16 changed parameters after exponentially spaced steps (`torch/member/trajectory.py`).
-`start_round` warns if the model is less than half as far from one of these as from the starting point, which also holds for a cast. In a
-continued round, the first step or `finish_round` then raises `invalid_checkpoint`, unless the script has loaded the checkpoint again. A model
-that this process has trained itself gets only the warning.
+`start_round` warns if the model is less than half as far from one of these as from the starting point, which also holds for a cast.
+
+**Failed attempt.** The first step of a continued round raised `invalid_checkpoint` unless the checkpoint was loaded again. A model that the
+member had fine-tuned alone on the same data is as near, so a job without checkpoints failed at every restart. The error is removed, and
+the overwriting stays an open bug.
 
 Keeping the weights was rejected: a checkpoint with missing keys would leave random tensors in the update. Raising in `start_round` was
 rejected, because a script may load the checkpoint both before and after it.
@@ -19,4 +21,4 @@ rejected, because a script may load the checkpoint both before and after it.
 neither `attach_optimizer` nor `compute_loss` records nothing.
 
 **Tests.** `tests/known_issues/test_lost_data.py::test_checkpoint_that_is_loaded_before_start_round_is_not_overwritten_silently`, and in
-tests/torch/test_member_checkpoints.py `test_model_checkpoint_that_start_round_overwrites_must_be_loaded_again` and the three after it.
+tests/torch/test_member_checkpoints.py `test_model_checkpoint_that_start_round_overwrites_warns` and the five after it, of which one is expected to fail.

@@ -11,6 +11,11 @@ link from the old files to the new ones, and each new file replaces its link (`c
 Exchanging the directory was rejected, because it leaves a container's bind mount on the deleted one. Permanent links were rejected, because
 copying tools treat them differently.
 
+An independent test then found that `open` failed during 6 of 100 repeated exports, and that `cp -rL` of a killed export failed. An export of
+the same files now creates no link. Otherwise a link's target stays until the hidden directory is deleted, and the staged links resolve.
+A copy without the hidden directory still has dangling links, and so can a name that only one export has. The links stay, because without
+them the directory itself has no weights after such a kill.
+
 **Cost.** Five more syncs of directories. After a kill, the files stay links until the next export. Without symbolic and hard links, the old
 weights are deleted first and the new ones renamed last, so a kill can leave no weights, but no mixed model.
 

@@ -7,9 +7,13 @@ raised `wrong_shape`.
 
 **Cause.** Row i became the catalog's class i, whatever it was trained for. The unused original in `modules_to_save` was not resized.
 
-**Fix.** `torch/member/own_weights.py` names the rows by the rule of `map_classes`: as loaded, else by the labels if they are as many, else by
-the catalog. A checkpoint of the unfinished round keeps that round's order. The original gets the catalog's size.
+**Fix.** `torch/member/own_weights.py` names the rows as they were loaded. Otherwise, with one row per label, the predictions for 256 samples
+decide between the labels' order and the catalog's, by the sign test of `create_update`. Without a significant difference, a classifier of the
+catalog's size keeps its rows, unless a callback's unfinished round has the labels' order. The original gets the catalog's size.
 
-**Cost.** Members with one seed and different label orders no longer start from the same classifier.
+**Failed attempt.** The row count alone decided. That permuted a plain loop's checkpoint of round 1 after a cancellation or `restart=True`,
+from 99% to under 5%.
+
+**Cost.** One forward pass over 256 samples in such a round; not timed. Of a stream, only the first 512 samples are candidates.
 
 **Tests.** tests/torch/test_own_weights.py.

@@ -8,9 +8,12 @@
 **Cause.** `load_model` replaced the merged weights, but the layers still skipped their adapters. The mixin's `from_pretrained` ignores unknown
 tensors, and the published file has peft's names.
 
-**Fix.** `load_model` unmerges the adapters first. An update and `save_model` refuse merged ones, which a reader would apply twice. The export
+**Fix.** `load_model` unmerges each layer whose unmerged weight the file has. An update and `save_model` refuse merged, trainable adapters, which a reader would apply twice. The export
 has the mixin's own file with the adapters folded in, beside the published one.
 
-**Cost.** Such an export has two model files.
+**Failed attempt.** Unmerging every layer applied a frozen backbone's adapter twice if all members had merged it: 71% instead of 92%.
+
+**Cost.** Such an export has two model files, and a load copies each merged layer once. No file records whether its adapters are merged, so a
+merged layer with other base weights than the file's stays merged, which is an open bug.
 
 **Tests.** tests/torch/test_peft_exports.py.

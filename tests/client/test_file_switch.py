@@ -4,6 +4,7 @@ import errno
 import functools
 import os
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -13,6 +14,7 @@ from fedmerge.formats.model_export import ModelExport
 FILE_NAMES = {
     1: ["model.safetensors", "config.json", "old.txt"],
     2: ["model.safetensors", "config.json", "new.txt"],
+    3: ["model.safetensors", "config.json", "old.txt"],
 }
 
 
@@ -53,8 +55,9 @@ def directory(tmp_path):
     return tmp_path
 
 
-def test_kill_before_any_file_operation_leaves_a_complete_export(directory, tmp_path_factory, monkeypatch):
-    snapshots, versions = [], []
+def collect_snapshots(directory, version, tmp_path_factory, monkeypatch):
+    """Export ``version``, and return a copy of ``directory`` from before each rename and each rmdir."""
+    snapshots = []
 
     def copy_directory_and_call(function, *arguments, **options):
         """The copy has what a kill at this point would leave."""
@@ -65,7 +68,12 @@ def test_kill_before_any_file_operation_leaves_a_complete_export(directory, tmp_
     with monkeypatch.context() as patch:
         for name in ("replace", "rmdir"):
             patch.setattr(os, name, functools.partial(copy_directory_and_call, getattr(os, name)))
-        write_export(directory, 2)
+        write_export(directory, version)
+    return snapshots
+
+
+def test_kill_before_any_file_operation_leaves_a_complete_export(directory, tmp_path_factory, monkeypatch):
+    snapshots, versions = collect_snapshots(directory, 2, tmp_path_factory, monkeypatch), []
     assert_only_regular_files(directory)
     for snapshot in snapshots:
         versions.append(read_complete_version(snapshot))
@@ -84,3 +92,39 @@ def test_file_system_without_links_gets_the_export(directory, monkeypatch, funct
     write_export(directory, 2)
     assert read_complete_version(directory) == 2
     assert_only_regular_files(directory)
+
+
+def test_copy_that_follows_links_gets_a_killed_export(directory, tmp_path_factory, monkeypatch):
+    for snapshot in collect_snapshots(directory, 3, tmp_path_factory, monkeypatch):
+        copy_path = shutil.copytree(snapshot, tmp_path_factory.mktemp("copy"), dirs_exist_ok=True)
+        assert read_complete_version(copy_path) in (1, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The links point into a hidden directory.")
+def test_visible_entries_of_a_killed_export_are_complete(directory, tmp_path_factory, monkeypatch):
+    for snapshot in collect_snapshots(directory, 3, tmp_path_factory, monkeypatch):
+        copy_path = tmp_path_factory.mktemp("copy") / "export"
+        shutil.copytree(snapshot, copy_path, symlinks=True, ignore=shutil.ignore_patterns(".*"))
+        assert (copy_path / "model.safetensors").exists()
+
+
+def test_repeated_export_of_the_same_files_creates_no_link(directory, tmp_path_factory, monkeypatch):
+    for snapshot in collect_snapshots(directory, 1, tmp_path_factory, monkeypatch):
+        assert not (snapshot / "model.safetensors").is_symlink()
+        assert read_complete_version(snapshot) == 1
+
+
+def test_target_of_a_link_outlasts_the_replacement_of_the_link(directory, monkeypatch):
+    replace_path, target_states = os.replace, []
+
+    def replace_and_resolve(source, destination):
+        """A concurrent ``open`` has read the link before the rename, and resolves its target afterwards."""
+        is_published_link = destination.parent == directory and destination.is_symlink()
+        target_path = directory / os.readlink(destination) if is_published_link else None
+        replace_path(source, destination)
+        if target_path is not None:
+            target_states.append(target_path.exists())
+
+    monkeypatch.setattr(os, "replace", lambda *paths: replace_and_resolve(*map(Path, paths)))
+    write_export(directory, 3)
+    assert target_states == [True] * 4

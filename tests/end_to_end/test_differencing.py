@@ -5,7 +5,15 @@ import shutil
 import numpy as np
 import pytest
 
-from fedmerge import Client, ConflictError, Update, create_mlp_spec, merge_updates, read_model
+from fedmerge import (
+    Client,
+    ConflictError,
+    InvalidInputError,
+    Update,
+    create_mlp_spec,
+    merge_updates,
+    read_model,
+)
 from fedmerge.client.repeated_changes import RepeatedChanges
 from fedmerge.formats.mean_step import MeanStep
 from fedmerge.formats.tensor_file import write_model_file
@@ -192,6 +200,21 @@ def test_lost_merge_that_replaced_an_undone_one_does_not_reveal_an_absent_member
     )
     known = [*lost_downloads, model_change, history.changes[0, 1]]
     assert recovery.compute_explained_shares(known, [history.changes[3, 1]]) < recovery.MAX_EXPLAINED_SHARE
+
+
+def test_wrong_shape_is_refused_with_its_code_after_a_restore_lost_two_merges(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=2)
+    history = History(cluster, tmp_path, 0, member_count=4)
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")
+    history.run_round()
+    history.run_round()
+    revert_to_backup(cluster, tmp_path / "backup")
+    tensors = recovery.BASE | {recovery.WEIGHT: recovery.BASE[recovery.WEIGHT][:-1]}
+    importance = {name: np.ones_like(tensor) for name, tensor in tensors.items()}
+    update = Update.from_arrays(tensors, importance, 1000, base_version=history.clients[0].get_version())
+    with pytest.raises(InvalidInputError) as error:
+        history.clients[0].upload(update)
+    assert error.value.code == "wrong_shape"
 
 
 def test_repeated_change_gets_noise_if_a_restore_lost_the_number_of_its_base(start_cluster, tmp_path):

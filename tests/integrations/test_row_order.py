@@ -61,9 +61,10 @@ def test_own_checkpoint_that_a_restarted_loop_loads_before_fit_keeps_its_classes
         member.start_round()
         return member
 
-    member = create_member(ALL_NAMES)
-    create_trainer(tmp_path, member)[0].fit(NetworkModule(member.model), LOADER)
-    state = copy.deepcopy(member.model.state_dict())
+    trainer, _ = create_trainer(tmp_path, federation.paths[0], class_names=ALL_NAMES)
+    with pytest.raises(Interruption):
+        trainer.fit(module := NetworkModule(create_model(4), interrupted_step=9), LOADER)
+    state = copy.deepcopy(module.network.state_dict())
     federation.operator.add_classes(["tea"])
     member = create_member([*ALL_NAMES, "tea"])
     member.model.load_state_dict(state)
@@ -133,3 +134,56 @@ def test_state_dictionary_of_a_member_with_a_part_of_the_catalog_follows_its_lab
 
     create_trainer(tmp_path, federation.paths[0])[0].fit(module := SavingModule(create_model()), LOADER)
     assert torch.equal(torch.load(tmp_path / "weights.pt")["3.weight"], module.network[3].weight)
+
+
+def start_script_round(federation):
+    member = fedmerge.torch.Member(federation.paths[0], create_model(4), LOADER, class_names=ALL_NAMES)
+    member.start_round()
+    return member
+
+
+@pytest.mark.parametrize("source", ["snapshot", "model_file"])
+def test_base_that_the_script_loads_after_fit_keeps_its_classes(federation, tmp_path, source):
+    member = start_script_round(federation)
+    snapshot = copy.deepcopy(member.model.state_dict())
+    create_trainer(tmp_path, member)[0].fit(NetworkModule(member.model), LOADER)
+    if source == "snapshot":
+        member.model.load_state_dict(snapshot)
+    else:
+        fedmerge.torch.load_model(member.model, member.client.download_model(0))
+    assert torch.equal(torch.tensor(create_unsent_update(member).tensors["3.weight"]), snapshot["3.weight"])
+
+
+def test_load_model_in_the_round_of_a_callback_keeps_the_logits_of_the_labels(federation, tmp_path):
+    path = federation.operator.download_model(0)
+    fedmerge.torch.load_model(base := create_model(4), path)
+
+    class ReloadingModule(NetworkModule):
+        def on_train_end(self):
+            for model in (copy.deepcopy(self.network), self.network):
+                fedmerge.torch.load_model(model, path)
+                torch.testing.assert_close(model.eval()(IMAGES), base.eval()(IMAGES)[:, ALL_ROWS])
+
+    trainer, callback = create_trainer(tmp_path, federation.paths[0], class_names=ALL_NAMES)
+    trainer.fit(ReloadingModule(create_model(4)), LOADER)
+    assert torch.equal(read_uploaded_tensor(callback, "3.weight"), base[3].weight)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a digest tells the two orders apart.")
+def test_average_of_checkpoints_in_a_round_of_the_script_keeps_its_classes(federation, tmp_path):
+    member = start_script_round(federation)
+    checkpoints = callbacks.ModelCheckpoint(tmp_path / "checkpoints", save_top_k=-1)
+    create_trainer(tmp_path, member, checkpoints)[0].fit(module := NetworkModule(member.model), LOADER)
+    states = [torch.load(path)["state_dict"] for path in (tmp_path / "checkpoints").iterdir()]
+    average = {name: sum(state[name] for state in states) / len(states) for name in states[0]}
+    module.load_state_dict(average)
+    uploaded_weight = torch.tensor(create_unsent_update(member).tensors["3.weight"])
+    assert torch.equal(uploaded_weight[ALL_ROWS], average["network.3.weight"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The classifier has the catalog's order.")
+def test_state_dictionary_in_a_round_of_the_script_follows_its_labels(federation, tmp_path):
+    member = start_script_round(federation)
+    create_trainer(tmp_path, member)[0].fit(NetworkModule(member.model), LOADER)
+    (model := create_model(4)).load_state_dict(member.model.state_dict())
+    torch.testing.assert_close(model.eval()(IMAGES), member.model.eval()(IMAGES))

@@ -211,6 +211,9 @@ def test_layer_that_the_optimizer_freezes_is_uploaded_unchanged(create_federatio
     assert update.omitted_names == {"0.weight", "0.bias"}
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The scale of the raw inputs gets the update rejected."
+)
 def test_normalization_inside_apply_reports_no_other_input_scale():
     model, images = create_torch_model(), torch.randn(64, 3, 6, 6)
     spec, tensors = fedmerge.torch.derive_spec(model, images[:2]), copy_model_arrays(model)
@@ -218,6 +221,15 @@ def test_normalization_inside_apply_reports_no_other_input_scale():
     estimator = ImportanceEstimator(lambda t, x: apply_network(t, x / 60), spec, "diagonal", tensors, samples)
     arrays = estimator.compute_arrays(tensors, tensors, np.random.default_rng(0), 1)
     assert arrays.get(INPUT_SCALE_KEY, 1) == pytest.approx(1, abs=0.2)
-    estimator = ImportanceEstimator(apply_network, spec, "diagonal", tensors, samples)
-    arrays = estimator.compute_arrays(tensors, tensors, np.random.default_rng(0), 1)
-    assert arrays[INPUT_SCALE_KEY] == pytest.approx(60, rel=0.2)
+
+
+@pytest.mark.parametrize("divisor", [None, 60])
+def test_members_with_one_apply_report_the_ratio_of_their_input_scales(divisor):
+    model, images = create_torch_model(), torch.randn(64, 3, 6, 6)
+    spec, tensors = fedmerge.torch.derive_spec(model, images[:2]), copy_model_arrays(model)
+    apply = apply_network if divisor is None else lambda t, x: apply_network(t, x / divisor)
+    for scale in (60, 60 / 255):
+        samples = Samples(scale * images.permute(0, 2, 3, 1).numpy(), np.arange(64) % 3)
+        estimator = ImportanceEstimator(apply, spec, "diagonal", tensors, samples)
+        arrays = estimator.compute_arrays(tensors, tensors, np.random.default_rng(0), 1)
+        assert arrays[INPUT_SCALE_KEY] == pytest.approx(scale, rel=0.2)

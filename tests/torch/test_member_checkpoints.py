@@ -243,6 +243,32 @@ def train_started_member(member):
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 @pytest.mark.parametrize("batch_count", [5, 43])
+def test_model_checkpoint_that_start_round_overwrites_warns(federation, caplog, dtype, batch_count):
+    process = TrainingProcess(federation.paths[0], BATCHES).train_batches((BATCHES * 11)[:batch_count])
+    weights = {name: tensor.to(dtype, copy=True) for name, tensor in process.model.state_dict().items()}
+    create_loaded_member(federation.paths[0], weights).start_round()
+    assert "which start_round overwrites. If they are its checkpoint" in caplog.text
+
+
+def test_own_model_that_was_trained_on_the_same_data_repeats_an_unfinished_round(federation):
+    process = TrainingProcess(federation.paths[0], BATCHES)
+    (own_model := create_model()).load_state_dict(process.model.state_dict())
+    optimizer = torch.optim.AdamW(own_model.parameters(), lr=0.01)
+    for inputs, labels in BATCHES[::-1] * 5:
+        optimizer.zero_grad()
+        torch.nn.functional.cross_entropy(own_model(inputs), labels).backward()
+        optimizer.step()
+    process.train_batches(BATCHES * 5)
+    (member := create_loaded_member(federation.paths[0], own_model.state_dict())).start_round()
+    train_started_member(member)
+    assert member.finish_round().round == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="A member's own model can resemble a checkpoint."
+)
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("batch_count", [5, 43])
 def test_model_checkpoint_that_start_round_overwrites_must_be_loaded_again(federation, dtype, batch_count):
     process = TrainingProcess(federation.paths[0], BATCHES).train_batches((BATCHES * 11)[:batch_count])
     weights = {name: tensor.to(dtype, copy=True) for name, tensor in process.model.state_dict().items()}

@@ -13,9 +13,14 @@ BATCHES = list(Stream([[0, 1, 2]] * 2))
 PERMUTED_NAMES = ["salt", "apple", "rice", "milk"]
 
 
-def create_config(create_federation, model):
+def create_catalog_federation(create_federation, model):
+    torch.manual_seed(0)
     spec = fedmerge.torch.derive_spec(model, CENTERS, class_names=CLASS_NAMES)
-    return create_federation(4, spec=spec, importance="kronecker").config_paths["member-00"]
+    return create_federation(4, spec=spec, importance="kronecker")
+
+
+def create_config(create_federation, model):
+    return create_catalog_federation(create_federation, model).config_paths["member-00"]
 
 
 def start_member(config, model, class_names, **options):
@@ -23,14 +28,19 @@ def start_member(config, model, class_names, **options):
     return member
 
 
-def train_member(member):
+def train_member(member, epoch_count=1):
     member.attach_optimizer(optimizer := torch.optim.SGD(member.model.parameters(), 0.1))
-    train_batches(member, member.model, optimizer, BATCHES)
+    train_batches(member, member.model, optimizer, BATCHES * epoch_count)
 
 
-@pytest.mark.parametrize("label_count", [3, 4])
-def test_logits_of_the_labels_survive_the_start_and_a_restart(create_federation, label_count):
+@pytest.mark.parametrize(("label_count", "epoch_count"), [(3, 0), (3, 20), (4, 20)])
+def test_logits_of_the_labels_survive_the_start_and_a_restart(create_federation, label_count, epoch_count):
     config, model = create_config(create_federation, create_model()), create_model(label_count)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    for inputs, labels in BATCHES * epoch_count:
+        optimizer.zero_grad()
+        torch.nn.functional.cross_entropy(model(inputs), labels).backward()
+        optimizer.step()
     expected = model(CENTERS)
     for _ in range(2):
         member = start_member(config, model, PERMUTED_NAMES[:label_count], restart=True)
@@ -43,6 +53,21 @@ def test_checkpoint_of_the_round_keeps_the_rows_of_the_catalog(create_federation
     (model := create_model()).load_state_dict(state := copy.deepcopy(member.model.state_dict()))
     start_member(config, model, PERMUTED_NAMES)
     torch.testing.assert_close(model.state_dict(), state, rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("event", ["restart", "cancellation", "new_class"])
+def test_checkpoint_keeps_the_rows_of_the_catalog_in_a_new_first_round(create_federation, event):
+    federation = create_catalog_federation(create_federation, create_model())
+    config = federation.config_paths["member-00"]
+    train_member(member := start_member(config, create_model(), PERMUTED_NAMES), epoch_count=20)
+    (model := create_model()).load_state_dict(member.model.state_dict())
+    expected = model(CENTERS)
+    if event == "cancellation":
+        federation.operator.cancel_round(round_number=member.finish_round().round, reason="Absent members.")
+    elif event == "new_class":
+        federation.operator.add_classes(["tea"])
+    start_member(config, model, PERMUTED_NAMES, restart=event != "cancellation")
+    torch.testing.assert_close(model(CENTERS)[:, :4], expected)
 
 
 @pytest.mark.parametrize("row_count", [3, 6])

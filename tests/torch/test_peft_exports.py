@@ -57,3 +57,37 @@ def test_merged_adapters_are_neither_saved_nor_uploaded(member, tmp_path):
             call()
     member.model.unmerge_adapter()
     assert member.finish_round().round == 1
+
+
+def create_merged_backbone_model(seed):
+    torch.manual_seed(seed)
+    config = peft.LoraConfig(r=2, target_modules=["0"], init_lora_weights=False)
+    backbone = peft.get_peft_model(nn.Sequential(nn.Linear(6, 12), nn.ReLU()), config).requires_grad_(False)
+    backbone.merge_adapter()
+    return nn.Sequential(backbone, nn.Linear(12, 4))
+
+
+@pytest.mark.parametrize("seed", [0, 1], ids=["same_backbone", "random_backbone"])
+def test_weights_that_contain_a_merged_adapter_apply_it_once(seed):
+    published_model, model = create_merged_backbone_model(0), create_merged_backbone_model(seed)
+    arrays = {name: tensor.numpy() for name, tensor in published_model.state_dict().items()}
+    fedmerge.torch.load_model(model, arrays)
+    torch.testing.assert_close(model(CENTERS), published_model(CENTERS))
+
+
+def test_frozen_merged_backbone_is_saved_and_uploaded(create_federation, tmp_path):
+    path = CatalogFederation(create_federation, tmp_path, create_merged_backbone_model(0)).paths[0]
+    expected = (model := create_merged_backbone_model(0))(CENTERS)
+    (member := fedmerge.torch.Member(path, model, BATCHES, class_names=CLASS_NAMES)).start_round()
+    torch.testing.assert_close(model(CENTERS), expected)
+    train_batches(member, model, torch.optim.SGD(model[1].parameters(), 0.01), BATCHES)
+    assert member.finish_round().round == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No file records whether adapters are merged.")
+def test_unmerged_weights_load_into_a_merged_model_with_other_base_weights(tmp_path):
+    torch.manual_seed(0)
+    fedmerge.torch.save_model(published_model := create_lora_model(), tmp_path / "model")
+    (model := create_lora_model()).merge_adapter()
+    fedmerge.torch.load_model(model, tmp_path / "model")
+    torch.testing.assert_close(model(CENTERS), published_model(CENTERS))

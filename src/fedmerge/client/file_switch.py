@@ -30,16 +30,30 @@ def create_staging_directory(directory: Path) -> Iterator[Path]:
         _remove_staging_directories(directory)
 
 
+def _replace_link(link_path: Path, target_path: Path) -> None:
+    """``target_path`` stays, because a concurrent ``open`` can have read the link but not yet resolved it."""
+    temporary_path = target_path.parent.with_name("replacement")
+    temporary_path.unlink(missing_ok=True)
+    try:
+        temporary_path.hardlink_to(target_path)
+    except OSError:  # The directory was copied to a file system without hard links.
+        temporary_path = target_path
+    temporary_path.replace(link_path)
+
+
 def _remove_staging_directories(directory: Path) -> None:
     """First replace each link by the file that it resolves to, and delete the links without one."""
     for path in list(directory.iterdir()):
         if path.is_symlink() and (target := os.readlink(path)).startswith(_STAGING_PREFIX):
             if path.exists():
-                (directory / target).replace(path)
+                _replace_link(path, directory / target)
             else:
                 path.unlink()
     sync_directory(directory)
     for path in directory.glob(f"{_STAGING_PREFIX}*"):
+        shutil.rmtree(path / "links", ignore_errors=True)  # Links go before their targets, so none dangles.
+        for name in ("current", "next"):
+            (path / name).unlink(missing_ok=True)
         shutil.rmtree(path)
 
 
@@ -54,7 +68,9 @@ def switch_files(
     old_directory, link_directory = root / "old", root / "links"
     try:
         old_directory.mkdir()
-        link_directory.mkdir()
+        # The links resolve before their rename too, so a copy that follows links succeeds.
+        (link_directory / root.name).mkdir(parents=True)
+        (link_directory / root.name / "current").symlink_to(Path("..", "..", old_directory.name))
         (root / "current").symlink_to(old_directory.name)
         (root / "next").symlink_to(staging_directory.name)
         for name in all_names:

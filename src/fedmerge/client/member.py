@@ -79,6 +79,7 @@ class Client(BaseClient):
         from fedmerge.client.repeated_changes import RepeatedChanges, UploadSketch
         from fedmerge.formats.tensor_file import CREATE_UPDATE_HINT
         from fedmerge.formats.update import Update
+        from fedmerge.formats.update_schema import validate_descriptor
 
         if isinstance(update, str | os.PathLike):
             update = Update.load(update)
@@ -96,6 +97,7 @@ class Client(BaseClient):
             return receipt
         if form is update and changes.may_repeat_lost_merge(update):
             with suppress(ConflictError, InvalidInputError, NotFoundError):  # The cluster gives the reason.
+                validate_descriptor(self.get_spec(), update.importance, update.describe())
                 form = changes.blind_update(update, self._list_manifests())
         while True:
             source_digest = None if form.digest == update.digest else update.digest

@@ -75,7 +75,8 @@ def commit_export(staging_directory: Path, directory: Path, export: ModelExport)
     weight_names = [name for name in (UNMERGED_MODEL_NAME, MODEL_NAME) if name in files]
     names = [DESCRIPTION_NAME, *(files.keys() - weight_names), *weight_names]
     obsolete_names = earlier_files.keys() - files.keys()
-    if not switch_files(staging_directory, directory, names, obsolete_names):
+    # If only the description changes, its rename is atomic without links.
+    if files == earlier_files or not switch_files(staging_directory, directory, names, obsolete_names):
         if files != earlier_files:
             for name in (*weight_names, *obsolete_names):
                 (directory / name).unlink(missing_ok=True)

@@ -44,8 +44,8 @@ def _compute_digest(tensor: Tensor) -> str:
 class LabelOrder:
     """Tells the two orders apart by their row counts.
 
-    With equal counts, the model has the labels' order, unless the training began without a callback or in an
-    earlier release. Then only a tensor's digest tells, and the file ``path`` keeps those for a restart.
+    With equal counts, the model has the labels' order, unless the script or an earlier release has started
+    the round. Then only a tensor's digest tells, and the file ``path`` keeps those for a restart.
     """
 
     def __init__(self, mapping: ClassMapping, path: Path, is_continued: bool) -> None:

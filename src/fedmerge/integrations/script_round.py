@@ -86,7 +86,8 @@ class ScriptRound:
             member.start_round(restart=not has_checkpoint)
             self._owns_round, self.receipt = True, None
         assert member.current_round is not None
-        member.current_round.use_label_order()
+        if self._owns_round:  # A script that has called start_round can hold tensors in the catalog's order.
+            member.current_round.use_label_order()
         current = member.current_round
         self._may_have_checkpoint, self._is_checked = is_repeated or current.is_continued, False
         self._hook, order = member.adapt_logits(), find_label_order(member.model)

@@ -214,8 +214,7 @@ class ImportanceEstimator:
                     base_logits.argmax(axis=1),
                 ]
 
-        # The other members may normalise their data instead, so the raw scale would not be comparable.
-        arrays = {} if self._model.normalizes_inputs() else input_statistics.compute_arrays()
+        arrays = input_statistics.compute_arrays()
         for name, total in fisher.items():
             arrays[FISHER_PREFIX + name] = (np.asarray(total) / len(indices)).astype(NUMPY_DTYPES["BF16"])
         for name, layer in self._layers.items():

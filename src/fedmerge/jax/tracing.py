@@ -25,7 +25,6 @@ _INLINED_PRIMITIVES = ("jit", "remat2", "checkpoint")
 _LAYOUT_PRIMITIVES = ("transpose", "reshape", "squeeze", "broadcast_in_dim")
 _WINDOW_PARAMETERS = ("window_strides", "padding", "lhs_dilation", "rhs_dilation", "dimension_numbers")
 _COPY_PRIMITIVES = ("convert_element_type", "copy", "stop_gradient", "sharding_constraint")
-_ARITHMETIC_PRIMITIVES = ("add", "sub", "mul", "div")
 
 Evaluate = Callable[[JaxprEqn, list[Any]], Any]
 
@@ -175,22 +174,6 @@ class TracedModel:
         ]
         _interpret(self._jaxpr.jaxpr, self._jaxpr.consts, [*views, None], track_layout)
         return products
-
-    def normalizes_inputs(self) -> bool:
-        """Whether ``apply`` scales or shifts the sample before every product that reads it."""
-        raw_marker, raw_products = object(), []
-
-        def track_inputs(equation: JaxprEqn, operands: list[Any]) -> Any:
-            is_raw = any(item is raw_marker for item in operands)
-            if is_raw and _is_product(equation):
-                raw_products.append(equation)
-            result = raw_marker if is_raw and equation.primitive.name not in _ARITHMETIC_PRIMITIVES else None
-            return [result] * len(equation.outvars) if equation.primitive.multiple_results else result
-
-        _interpret(
-            self._jaxpr.jaxpr, self._jaxpr.consts, [*[None] * len(self._names), raw_marker], track_inputs
-        )
-        return not raw_products
 
     def compute_logits(
         self, tensors: Tensors, sample: Any, offsets: Sequence[Any] = ()

@@ -218,6 +218,18 @@ def resolve_mapping(
     return best
 
 
+def infer_label_order(mapping: ClassMapping, labels: Array, predictions: Array, default: bool) -> bool:
+    """Whether the rows are in label order, and not in that of ``mapping``.
+
+    The result is ``default``, unless the other order fits ``predictions`` significantly better.
+    """
+    label_hits = labels == predictions
+    catalog_hits = mapping.map_labels(torch.from_numpy(labels)).numpy() == predictions
+    if default:
+        return not _is_clearly_better(labels, catalog_hits, label_hits)
+    return _is_clearly_better(labels, label_hits, catalog_hits)
+
+
 def _is_clearly_better(labels: Array, hits: Array, default_hits: Array) -> bool:
     """Compare two orders by the samples that each predicts correctly.
 

@@ -11,7 +11,7 @@ import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
@@ -216,18 +216,28 @@ class _TrainingLogits(Tensor):
             return result
 
 
+class RowOrder(NamedTuple):
+    """The class of each row of a classifier that permutes the catalog of ``spec``."""
+
+    spec: ModelSpec
+    row_names: tuple[str, ...]
+
+
 class LogitHook:
     """A forward hook that selects the logits ``rows``. A negative row, of a missing class, gives their mean.
 
-    A copy or a pickle of the model, as for EMA, has the selection without ``loss``.
+    A copy or a pickle of the model, as for EMA, has the selection without ``loss``. ``row_order`` is None if
+    the classifier has the catalog's order.
     """
 
-    def __init__(self, rows: Tensor | None, loss: RecipeLoss | None = None) -> None:
-        self.rows, self.loss, self.call_count = rows, loss, 0
+    def __init__(
+        self, rows: Tensor | None, loss: RecipeLoss | None = None, row_order: RowOrder | None = None
+    ) -> None:
+        self.rows, self.loss, self.row_order, self.call_count = rows, loss, row_order, 0
         self._has_missing_rows = rows is not None and bool((rows < 0).any())
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return LogitHook, (self.rows,)
+        return LogitHook, (self.rows, None, self.row_order)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def __call__(self, _module: nn.Module, _args: Any, output: Any) -> Any:
@@ -256,6 +266,9 @@ def add_logit_hook(
 ) -> LogitHook:
     """Hook a linear classifier itself, which precedes a loss inside ``forward``, or else the model."""
     rows = None if mapping is None else find_label_rows(mapping)
+    row_order = None
+    if mapping is not None and mapping.row_names != spec.class_names:
+        row_order = RowOrder(spec, (*filter(None, mapping.row_names),))
     with unwrap_model(model) as root:
         module = root
         if spec.classifier is not None and spec.head is None:
@@ -263,14 +276,17 @@ def add_logit_hook(
             module = root.get_submodule(weight_name.rpartition(".")[0])
             if mapping is not None:
                 update_label_attributes(root, mapping.label_names, weight_name)
-        module.register_forward_hook(hook := LogitHook(rows, loss))
+        module.register_forward_hook(hook := LogitHook(rows, loss, row_order))
     return hook
 
 
+def find_logit_hook(model: nn.Module) -> LogitHook | None:
+    hooks = (hook for module in model.modules() for hook in module._forward_hooks.values())
+    return next((hook for hook in hooks if isinstance(hook, LogitHook)), None)
+
+
 def has_logit_hook(model: nn.Module) -> bool:
-    return any(
-        isinstance(hook, LogitHook) for item in model.modules() for hook in item._forward_hooks.values()
-    )
+    return find_logit_hook(model) is not None
 
 
 def remove_logit_hooks(model: nn.Module) -> None:

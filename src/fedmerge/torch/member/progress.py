@@ -30,10 +30,7 @@ def _name_base(start: StartingPoint, number: int | None) -> str:
 
 
 class ProgressTracker:
-    """The progress of one round. At construction, the model must have the round's starting weights.
-
-    ``requires_checkpoint`` tells that those have overwritten a checkpoint, which the script must load again.
-    """
+    """The progress of one round. At construction, the model must have the round's starting weights."""
 
     def __init__(
         self,
@@ -42,9 +39,7 @@ class ProgressTracker:
         ranks: RankGroup,
         start: StartingPoint,
         settings: "RoundSettings",
-        requires_checkpoint: bool,
     ) -> None:
-        self._requires_checkpoint = requires_checkpoint
         self._trainer, self._data, self._ranks, self._settings = trainer, data, ranks, settings
         self._starting_weights = WeightExcerpt(trainer.model)
         self.base_name = _name_base(start, settings.original_base_number)
@@ -99,12 +94,6 @@ class ProgressTracker:
             partial(weights.select_identical_names, progress.changed_names)
         )
         checkpoint_id = checkpoint and (checkpoint.training_id or UNNAMED_TRAINING_ID)
-        if self._requires_checkpoint and is_identical and not progress.has_steps:
-            raise InvalidInputError(
-                "invalid_checkpoint",
-                "The model had a checkpoint of this round before start_round, which has overwritten it. Load "
-                "the checkpoint after start_round, or call start_round(restart=True) to repeat the training.",
-            )
         if progress.base != self.base_name:
             if is_trained:
                 raise InvalidInputError(
@@ -140,6 +129,5 @@ class ProgressTracker:
                 "the round's progress. This round and the next get no drift correction."
             )
             self.is_lost, self._trainer.hooks.schedule = True, None
-        self._requires_checkpoint = False
         if is_trained and progress.training_id:  # The checkpoint can come from another state directory.
             self.training_id = progress.training_id

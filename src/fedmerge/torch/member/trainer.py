@@ -32,7 +32,7 @@ from fedmerge.torch.member.label_hook import LabelHook, add_label_hook, remove_l
 from fedmerge.torch.member.label_logits import remove_logit_hooks
 from fedmerge.torch.member.margin_warmup import measure_untrained_margin
 from fedmerge.torch.member.optimizer_hooks import CorrectionSchedule, StepHooks
-from fedmerge.torch.member.own_weights import read_own_weights
+from fedmerge.torch.member.own_weights import LabelOrderTest, read_own_weights
 from fedmerge.torch.member.rebasing import rebase_model
 from fedmerge.torch.member.running_statistics import recompute_statistics, repair_statistics
 from fedmerge.torch.member.spec_dtypes import use_spec_dtypes
@@ -167,15 +167,14 @@ class RoundTrainer:
         return ClassMapping(label_names, spec.class_names, frozenset(spec.retired_class_names))
 
     def _load_rows(
-        self, spec: ModelSpec, source: ModelSource | None, may_have_label_rows: bool = True
+        self, spec: ModelSpec, source: ModelSource | None, has_label_order: LabelOrderTest | None = None
     ) -> ClassMapping | None:
         self._round = self.hooks.schedule = None
         remove_label_hook(self.model)
         remove_logit_hooks(self.model)
         mapping = self.map_classes(spec)
         if source is None and spec.class_names is not None:
-            label_names = mapping.label_names if mapping and may_have_label_rows else ()
-            source = read_own_weights(self.model, spec, label_names)
+            source = read_own_weights(self.model, spec, mapping, has_label_order)
         if source is not None:
             load_model(self.model, source, spec=spec)
         return mapping
@@ -184,13 +183,13 @@ class RoundTrainer:
         self,
         start: StartingPoint,
         importance: ImportanceKind = DEFAULT_IMPORTANCE,
-        may_have_label_rows: bool = True,
+        has_label_order: LabelOrderTest | None = None,
     ) -> None:
         """Load the version, add the round momentum, and schedule the corrections of ``state``.
 
-        Without a version, ``may_have_label_rows`` names a classifier with one row per label by the labels.
+        Without a version, ``has_label_order`` decides the row order of a classifier with one row per label.
         """
-        mapping = self._load_rows(start.spec, start.model, may_have_label_rows)
+        mapping = self._load_rows(start.spec, start.model, has_label_order)
         with unwrap_model(self.model) as root:
             head_names = start.spec.head.tensor_names if start.spec.head else ()  # They never have a step.
             parameters = {name: item for name, item in root.named_parameters() if name not in head_names}

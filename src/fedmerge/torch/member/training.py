@@ -2,7 +2,7 @@
 
 import logging
 import shutil
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import Any
 
@@ -10,7 +10,6 @@ import torch
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
 from torch.optim import Optimizer
-from torch.utils.weak import WeakIdKeyDictionary
 
 from fedmerge.client.versions import Version
 from fedmerge.errors import FedmergeError, InvalidInputError
@@ -21,8 +20,8 @@ from fedmerge.formats.update import Update
 from fedmerge.importance.probe import validate_class_counts
 from fedmerge.member.drift import DriftState
 from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
-from fedmerge.torch.data.class_mapping import ClassMapping
-from fedmerge.torch.data.samplers import unwrap_loader
+from fedmerge.torch.data.class_mapping import ClassMapping, infer_label_order, predict_samples
+from fedmerge.torch.data.samplers import is_indexed_loader, unwrap_loader
 from fedmerge.torch.data.sharding import Sharding, validate_sharding
 from fedmerge.torch.member.checkpoints import RoundProgress, attach_progress
 from fedmerge.torch.member.dry_run import DryRun
@@ -39,20 +38,19 @@ from fedmerge.torch.member.trajectory import Trajectory
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import convert_class_counts, extract_logits
 from fedmerge.torch.model.losses import LossFunction, refuse_classifier_options
-from fedmerge.torch.model.state import adopt_loss_buffers, adopt_tensor_names, unwrap_model
+from fedmerge.torch.model.state import adopt_loss_buffers, adopt_tensor_names, isolate_model, unwrap_model
 
 logger = logging.getLogger("fedmerge")
 
 UpdateFactory = Callable[..., tuple[Update, DriftState]]
 
-_trained_models = WeakIdKeyDictionary()
-"""The models that have started a round in this process, and so hold its training without a checkpoint."""
+_ORDER_SAMPLE_LIMIT = 512
 
 
 def _report_overwritten_training(is_continued: bool) -> None:
     logger.warning(
-        "The model has the weights of an unfinished round's training, which start_round overwrites. %s",
-        "Load the checkpoint after start_round."
+        "The model's weights resemble an unfinished round's training, which start_round overwrites. %s",
+        "If they are its checkpoint, load it after start_round."
         if is_continued
         else "A new round starts. With a trainer's callback, resume with ckpt_path or "
         "resume_from_checkpoint instead of loading the weights.",
@@ -202,19 +200,15 @@ class LocalTraining:
             self._ranks.run_on_first_rank(partial(self._check_input_scale, start.version, settings))
         trajectory = Trajectory(self._model, settings.sample_directory)
         has_checkpoint = self._ranks.run_on_first_rank(trajectory.contains_weights)
-        is_overwritten = has_checkpoint and start.model is not None
-        if is_overwritten and self._ranks.rank == 0:
+        if has_checkpoint and start.model is not None and self._ranks.rank == 0:
             _report_overwritten_training(settings.is_continued)
-        requires_checkpoint = is_overwritten and settings.is_continued and self._model not in _trained_models
-        has_catalog_rows = has_checkpoint and settings.is_continued and settings.row_order is None
-        self.trainer.start_round(start, settings.importance, may_have_label_rows=not has_catalog_rows)
+        self.trainer.start_round(start, settings.importance, partial(self._has_label_order, settings))
         if settings.row_order is not None:
             self.trainer.arrange_rows(settings.row_order)
-        _trained_models[self._model] = True
         current = ActiveRound(
             start,
             settings,
-            ProgressTracker(self.trainer, self._data, self._ranks, start, settings, requires_checkpoint),
+            ProgressTracker(self.trainer, self._data, self._ranks, start, settings),
             trajectory,
             DryRun(self._model, self.source, self._ranks, start.spec, settings.importance),
             register_step_call(self._ranks, self._check_first_step),
@@ -240,6 +234,21 @@ class LocalTraining:
         self._round = current
         if self._checkpoint is not None:
             self._restore_progress(self._checkpoint)
+
+    def _has_label_order(self, settings: RoundSettings, mapping: ClassMapping) -> bool:
+        """A model trained alone has the labels' order, and a plain loop's checkpoint the catalog's."""
+        source = self.source
+        default = len(mapping.label_names) != len(mapping.row_names) or settings.row_order is not None
+
+        def compare_orders() -> bool:
+            with isolate_model(self._model, source.loader) as root:
+                loader = source.loader
+                if not (is_indexed_loader(loader) or isinstance(loader, Sequence)):  # It can be endless.
+                    loader = list(source.read_first_items(root, _ORDER_SAMPLE_LIMIT))
+                labels, predictions = predict_samples(root, loader, source.unpack_batch)
+            return infer_label_order(mapping, labels, predictions, default)
+
+        return self._ranks.run_on_first_rank(compare_orders)
 
     def _check_input_scale(self, version: Version, settings: RoundSettings) -> None:
         if not self.has_input_scale(version) and settings.on_input_mismatch is not None:

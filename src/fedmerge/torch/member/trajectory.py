@@ -63,7 +63,7 @@ class Trajectory:
         return self._path.exists()
 
     def contains_weights(self) -> bool:
-        """Whether the model's weights come from the recorded training."""
+        """Whether the weights resemble the recorded training, as those of another on the same data can."""
         weights = None
         with suppress(OSError), self._path.open("rb") as file:
             for line in file:

@@ -393,11 +393,11 @@ def load_model(
         resized_tensors = list_resized_tensors(tensors, arrays)
         _check_architecture(source, arrays, tensors | resized_tensors)
         resize_classifier(model, root, resized_tensors, arrays.class_tensor_names)
-        unmerge_adapters(root)
         with use_training_mode(root):
             # Without the module versions in its _metadata, a state dictionary loads as a legacy checkpoint.
             state = root.state_dict()
             state.update(convert_to_tensors(arrays))
+            unmerge_adapters(root, state)
             root.load_state_dict(state)
         record_classes(root, arrays)
     return arrays.class_names
