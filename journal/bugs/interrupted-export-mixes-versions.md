@@ -11,8 +11,9 @@ link from the old files to the new ones, and each new file replaces its link (`c
 Exchanging the directory was rejected, because it leaves a container's bind mount on the deleted one. Permanent links were rejected, because
 copying tools treat them differently.
 
-An independent test then found that `open` failed during 6 of 100 repeated exports, and that `cp -rL` of a killed export failed. An export of
-the same files now creates no link. Otherwise a link's target stays until the hidden directory is deleted, and the staged links resolve.
+An independent test then found that `open` failed during 6 of 100 repeated exports, and that `cp -rL` of a killed export failed. A file with
+unchanged content now gets no link, and the staged links resolve. A link's target stays until the hidden directory is deleted. A reader that
+is preempted inside `open` until then can still fail on a changed file.
 A copy without the hidden directory still has dangling links, and so can a name that only one export has. The links stay, because without
 them the directory itself has no weights after such a kill.
 

@@ -15,6 +15,7 @@ FILE_NAMES = {
     1: ["model.safetensors", "config.json", "old.txt"],
     2: ["model.safetensors", "config.json", "new.txt"],
     3: ["model.safetensors", "config.json", "old.txt"],
+    4: ["model.safetensors", "config.json", "old.txt"],
 }
 
 
@@ -33,7 +34,8 @@ def write_export(directory, version):
     )
     with stage_export(directory) as staging_directory:
         for name in FILE_NAMES[version]:
-            (staging_directory / name).write_text(f"{name} of version {version}")
+            has_first_weights = (name, version) == ("model.safetensors", 4)
+            (staging_directory / name).write_text(f"{name} of version {1 if has_first_weights else version}")
         commit_export(staging_directory, directory, export)
 
 
@@ -108,14 +110,16 @@ def test_visible_entries_of_a_killed_export_are_complete(directory, tmp_path_fac
         assert (copy_path / "model.safetensors").exists()
 
 
-def test_repeated_export_of_the_same_files_creates_no_link(directory, tmp_path_factory, monkeypatch):
-    for snapshot in collect_snapshots(directory, 1, tmp_path_factory, monkeypatch):
+@pytest.mark.parametrize("version", [1, 4], ids=["same_files", "same_weights"])
+def test_unchanged_file_never_becomes_a_link(directory, tmp_path_factory, monkeypatch, version):
+    for snapshot in collect_snapshots(directory, version, tmp_path_factory, monkeypatch):
         assert not (snapshot / "model.safetensors").is_symlink()
-        assert read_complete_version(snapshot) == 1
+        assert read_complete_version(snapshot) in (1, version)
 
 
-def test_target_of_a_link_outlasts_the_replacement_of_the_link(directory, monkeypatch):
-    replace_path, target_states = os.replace, []
+def collect_link_targets(directory, monkeypatch):
+    """Export version 3. Return whether the target of each replaced link existed right after the rename."""
+    replace_path, target_states = os.replace, {}
 
     def replace_and_resolve(source, destination):
         """A concurrent ``open`` has read the link before the rename, and resolves its target afterwards."""
@@ -123,8 +127,17 @@ def test_target_of_a_link_outlasts_the_replacement_of_the_link(directory, monkey
         target_path = directory / os.readlink(destination) if is_published_link else None
         replace_path(source, destination)
         if target_path is not None:
-            target_states.append(target_path.exists())
+            target_states[target_path] = target_path.exists()
 
     monkeypatch.setattr(os, "replace", lambda *paths: replace_and_resolve(*map(Path, paths)))
     write_export(directory, 3)
-    assert target_states == [True] * 4
+    return target_states
+
+
+def test_target_of_a_link_outlasts_the_replacement_of_the_link(directory, monkeypatch):
+    assert list(collect_link_targets(directory, monkeypatch).values()) == [True] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The export deletes the links' targets.")
+def test_open_that_is_preempted_until_the_export_ends_resolves_its_link(directory, monkeypatch):
+    assert all(path.exists() for path in collect_link_targets(directory, monkeypatch))

@@ -89,6 +89,7 @@ def test_round_of_an_earlier_release_keeps_the_row_order_of_its_checkpoints(fede
     best = callbacks.ModelCheckpoint(tmp_path / "checkpoints")
     member = fedmerge.torch.Member(federation.paths[0], create_model(4), LOADER, class_names=ALL_NAMES)
     member.start_round()
+    member.current_round.use_label_order()  # As a callback does that continues the round itself.
     trainer, callback = create_trainer(tmp_path, member, best)
     trainer.fit(module := RecordingModule(member.model), LOADER)
     member.finish_round()

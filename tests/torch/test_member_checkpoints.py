@@ -251,14 +251,14 @@ def test_model_checkpoint_that_start_round_overwrites_warns(federation, caplog, 
 
 
 def test_own_model_that_was_trained_on_the_same_data_repeats_an_unfinished_round(federation):
-    process = TrainingProcess(federation.paths[0], BATCHES)
+    process, batches = TrainingProcess(federation.paths[0], BATCHES), list(Stream([[0, 1, 2, 3]] * 4))
     (own_model := create_model()).load_state_dict(process.model.state_dict())
     optimizer = torch.optim.AdamW(own_model.parameters(), lr=0.01)
-    for inputs, labels in BATCHES[::-1] * 5:
+    for inputs, labels in batches[::-1] * 5:
         optimizer.zero_grad()
         torch.nn.functional.cross_entropy(own_model(inputs), labels).backward()
         optimizer.step()
-    process.train_batches(BATCHES * 5)
+    process.train_batches(batches * 5)
     (member := create_loaded_member(federation.paths[0], own_model.state_dict())).start_round()
     train_started_member(member)
     assert member.finish_round().round == 1

@@ -75,15 +75,19 @@ def commit_export(staging_directory: Path, directory: Path, export: ModelExport)
     weight_names = [name for name in (UNMERGED_MODEL_NAME, MODEL_NAME) if name in files]
     names = [DESCRIPTION_NAME, *(files.keys() - weight_names), *weight_names]
     obsolete_names = earlier_files.keys() - files.keys()
-    # If only the description changes, its rename is atomic without links.
-    if files == earlier_files or not switch_files(staging_directory, directory, names, obsolete_names):
-        if files != earlier_files:
+    if files != earlier_files:
+        # A file with the same content needs no link, through which a concurrent open can fail.
+        unchanged_names = [name for name in files if files[name] == earlier_files.get(name)]
+        changed_names = [name for name in names if name not in unchanged_names]
+        if switch_files(staging_directory, directory, changed_names, obsolete_names):
+            names = unchanged_names
+        else:
             for name in (*weight_names, *obsolete_names):
                 (directory / name).unlink(missing_ok=True)
-        for name in names:
-            sync_directory(directory)
-            (staging_directory / name).replace(directory / name)
+    for name in names:
         sync_directory(directory)
+        (staging_directory / name).replace(directory / name)
+    sync_directory(directory)
     return export
 
 
