@@ -1,13 +1,17 @@
 """A recovery takes no log of another history for a later state, or for proof."""
 
+import asyncio
 import shutil
+import time
 from dataclasses import replace
 
 import pytest
 
 from fedmerge.cluster.etcd import creation
 from fedmerge.cluster.recovery import restore
+from fedmerge.errors import ConflictError
 from fedmerge.metadata.backup_file import decode_backup, encode_backup
+from fedmerge.node.commit_log.high_water_mark import read_mark, write_mark
 from tests.archive.support import destroy_all_disks, run_archive_command, wait_until_archived
 from tests.end_to_end.test_deletion import list_keys
 from tests.end_to_end.test_history_pages import ROUND_COUNT
@@ -170,3 +174,39 @@ def test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored(start_clus
     restore_backup(cluster, names=("node-1", "node-2"))
     cluster.restart("node-3")
     assert version.number in [item.version for item in federation.operator.list_versions()]
+
+
+def test_mark_of_a_node_without_a_log_shows_that_the_other_logs_are_outdated(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    federation = start_federation(cluster, tmp_path, 3)
+    wait_until_logged(cluster, federation.name)
+    config = cluster.nodes["node-3"].config
+    with revert_commit_logs(cluster, tmp_path, includes_marks=True):
+        time.sleep(3)  # An image's age must exceed the time for which a commit can be in only one log.
+        earlier = wait_until(lambda: read_mark(config), "a mark")
+        federation.operator.rotate_token("member-00", tmp_path / "new")
+        mark = wait_until(lambda: (item := read_mark(config)) and item.position > earlier.position and item)
+    write_mark(config, mark)
+    delete_commit_logs(cluster, "node-3")
+    assert not restore_backup(cluster)["is_complete"]
+    wait_until_logged(cluster, "tokens_suspended")
+    assert_refused(federation.clients["member-00"], code="token_suspended")
+
+
+def test_restore_that_another_overtakes_leaves_the_store_alone(start_cluster, tmp_path, monkeypatch):
+    async def prepare_and_wait(*arguments):
+        plan = await prepare_restore(*arguments)
+        monkeypatch.undo()
+        await asyncio.to_thread(run_cluster_command, cluster, "restore")
+        await asyncio.to_thread(cluster.restart, *cluster.nodes)
+        await asyncio.to_thread(federation.operator.add_member, "later", tmp_path / "later")
+        return plan
+
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 3)
+    delete_metadata(cluster)
+    prepare_restore = restore._prepare_restore
+    monkeypatch.setattr(restore, "_prepare_restore", prepare_and_wait)
+    with pytest.raises(ConflictError, match="store_not_empty"):
+        asyncio.run(restore.restore_metadata(cluster.nodes["node-1"].config, None))
+    assert "later" in federation.operator.get_federation().members

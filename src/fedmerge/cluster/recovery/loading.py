@@ -5,12 +5,13 @@ from collections.abc import Iterator, Sequence
 
 from fedmerge.errors import ConflictError
 from fedmerge.metadata.keys import AUDIT_PREFIX, OUTBOX_PREFIX
-from fedmerge.metadata.snapshots import Snapshot
+from fedmerge.metadata.snapshots import EPOCH_KEY, Snapshot
 from fedmerge.metadata.store import (
     MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS,
     Delete,
     MetadataStore,
+    PrefixUnchanged,
     Put,
     ValueEquals,
     Write,
@@ -28,6 +29,27 @@ async def read_snapshot(store: MetadataStore, now: float) -> Snapshot:
     return Snapshot(entries, listing.revision, now)
 
 
+async def check_store_empty(store: MetadataStore) -> ValueEquals | PrefixUnchanged:
+    """Raise if ``store`` holds anything but an interrupted recovery.
+
+    The returned guard fails once another recovery has finished.
+    """
+    listing = await store.list_prefix("")
+    values = {entry.key: entry.value for entry in listing.entries if is_restorable(entry.key)}
+    if RESTORE_MARKER_KEY in values:
+        return ValueEquals(RESTORE_MARKER_KEY, values[RESTORE_MARKER_KEY])
+    if values:
+        raise ConflictError(
+            "store_not_empty",
+            "The metadata store already holds records. Restore only into voters without etcd data.",
+        )
+    return PrefixUnchanged(EPOCH_KEY.path, listing.revision)
+
+
+def _create_takeover_error() -> ConflictError:
+    return ConflictError("store_not_empty", "Another recovery has taken over the metadata store.")
+
+
 class StoreLoader:
     """A later loader takes over from an interrupted one, and loads from the start."""
 
@@ -35,8 +57,10 @@ class StoreLoader:
         self._store = store
         self._marker = Put(RESTORE_MARKER_KEY, uuid.uuid4().hex.encode())
 
-    async def load_snapshot(self, snapshot: Snapshot) -> None:
-        await self._store.commit([], [self._marker])
+    async def load_snapshot(self, snapshot: Snapshot, requires_empty_store: bool) -> None:
+        guards = [await check_store_empty(self._store)] if requires_empty_store else []
+        if await self._store.commit(guards, [self._marker]) is None:
+            raise _create_takeover_error()
         stored = (await read_snapshot(self._store, 0.0)).entries
         writes: list[Write] = [Delete(key) for key in stored.keys() - {*snapshot.entries, RESTORE_MARKER_KEY}]
         for entry in sorted(snapshot.entries.values(), key=lambda entry: (entry.revision, entry.key)):
@@ -48,7 +72,7 @@ class StoreLoader:
     async def commit_writes(self, writes: Sequence[Write]) -> None:
         for batch in _split_batches(writes):
             if await self._store.commit([ValueEquals(self._marker.key, self._marker.value)], batch) is None:
-                raise ConflictError("store_not_empty", "Another recovery has taken over the metadata store.")
+                raise _create_takeover_error()
 
     async def finish_loading(self, writes: Sequence[Write]) -> None:
         await self.commit_writes([*writes, Delete(RESTORE_MARKER_KEY)])

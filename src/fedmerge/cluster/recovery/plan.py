@@ -133,7 +133,8 @@ async def plan_recovery(config: NodeConfig, request: RecoveryRequest) -> Recover
     assert snapshot is not None
     digest = source.state.digest or compute_digest(snapshot)
     is_outdated = request.base_kind != "archive" and await has_later_archive(snapshot, digest)
-    if is_outdated and selection.is_complete:
+    marks = (report.mark for report in collector.reports.values() if report.mark)
+    if selection.is_complete and (is_outdated or any(mark.is_later_than(snapshot) for mark in marks)):
         selection = selection.reject_proof()
     if request.ignores_logs:  # The logs that it discards still end the suspension of the operators.
         original_names = {name for name, log in logs.items() if log.is_original}

@@ -94,7 +94,7 @@ async def recover_metadata(
             transaction.put_record(ARCHIVE_KEY, record.mark_paused(transaction.now))
 
     loader, repository = StoreLoader(store), _create_repository(store, config)
-    await loader.load_snapshot(plan.snapshot)
+    await loader.load_snapshot(plan.snapshot, requires_empty_store=action == "metadata_restored")
     await ensure_formats(store, config)
     await loader.commit_writes([write for node in plan.list_nodes() for write in build_record_writes(node)])
     await repository.run_transaction(add_audit_entry)
@@ -241,7 +241,7 @@ async def _recover_federation(
             ]
         if plan.snapshot.time:
             observations.append(Observation(federation, plan.snapshot.time))
-        sources = (used_numbers, *(report.used_numbers for report in plan.reports.values()))
+        sources = (used_numbers, *(item.mark.used_numbers for item in plan.reports.values() if item.mark))
         numbers = [source[federation.id] for source in sources if federation.id in source]
         await continuation.skip_lost_versions(repository, name, observations, numbers)
     if not plan.is_complete and not plan.ignores_logs:

@@ -16,15 +16,14 @@ from fedmerge.archive.segments import read_metadata, read_revocations
 from fedmerge.cluster.embedded_replicas import write_replicas
 from fedmerge.cluster.etcd.creation import create_cluster
 from fedmerge.cluster.recovery.archived_objects import attach_archive
-from fedmerge.cluster.recovery.loading import RESTORE_MARKER_KEY
+from fedmerge.cluster.recovery.loading import check_store_empty
 from fedmerge.cluster.recovery.plan import RecoveryPlan, RecoveryRequest, plan_recovery
 from fedmerge.cluster.recovery.procedure import RecoveryReport, recover_metadata
 from fedmerge.cluster.recovery.used_numbers import ArchiveNumberFile, BackupNumberFile
-from fedmerge.errors import ConflictError, InvalidInputError
+from fedmerge.errors import InvalidInputError
 from fedmerge.membership.disk import load_disk_id
 from fedmerge.metadata.backup_file import decode_backup_with_chunks
 from fedmerge.metadata.sqlite import create_database
-from fedmerge.node.commit_log.follower import is_restorable
 from fedmerge.node.config import NodeConfig, SqliteConfig
 from fedmerge.protocol.archive_messages import ArchiveSettings
 from fedmerge.storage.volumes import require_volume
@@ -91,12 +90,7 @@ async def _prepare_restore(config: NodeConfig, request: RecoveryRequest) -> Reco
     if isinstance(config.metadata, SqliteConfig) and not config.metadata.path.exists():
         create_database(config.metadata.path)
     async with config.create_store() as store:
-        keys = [entry.key for entry in (await store.list_prefix("")).entries if is_restorable(entry.key)]
-    if keys and RESTORE_MARKER_KEY not in keys:
-        raise ConflictError(
-            "store_not_empty",
-            "The metadata store already holds records. Restore only into voters without etcd data.",
-        )
+        await check_store_empty(store)
     if isinstance(config.metadata, SqliteConfig) or plan.missing_logs <= plan.reports.keys():
         return plan
     return await _wait_for_logs(config, request, lost_urls)

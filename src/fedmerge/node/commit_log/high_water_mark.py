@@ -8,12 +8,13 @@ import os
 
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.metadata.commit_log import LogContent
-from fedmerge.metadata.snapshots import Position
+from fedmerge.metadata.snapshots import Position, Snapshot
 from fedmerge.node.config import NodeConfig
 from fedmerge.rounds.recovery.continuation import UsedNumber
 from fedmerge.storage.volumes import is_volume_unmounted
 
 _FILE_NAME = "commit-log-mark.json"
+_MAX_LOG_LAG_SECONDS = 2.0
 
 
 class HighWaterMark(StoredRecord):
@@ -23,6 +24,14 @@ class HighWaterMark(StoredRecord):
     cluster_id: str
     position: Position
     used_numbers: dict[str, UsedNumber]
+
+    def is_later_than(self, snapshot: Snapshot) -> bool:
+        """Whether the cluster continued after ``snapshot``, by more than a commit that only one log had."""
+        return (
+            self.cluster_id == snapshot.epoch.cluster_id
+            and self.position > snapshot.position
+            and any(item.time > snapshot.time + _MAX_LOG_LAG_SECONDS for item in self.used_numbers.values())
+        )
 
 
 def read_mark(config: NodeConfig) -> HighWaterMark | None:

@@ -16,13 +16,12 @@ from fedmerge.metadata.backup_file import encode_backup
 from fedmerge.metadata.commit_log import LogContent, mark_superseded, read_log
 from fedmerge.metadata.keys import AUDIT_PREFIX
 from fedmerge.metadata.snapshots import Epoch, Position
-from fedmerge.node.commit_log.high_water_mark import is_log_original, read_mark
+from fedmerge.node.commit_log.high_water_mark import HighWaterMark, is_log_original, read_mark
 from fedmerge.node.config import NodeConfig
 from fedmerge.rounds.history.pages import AUDIT_PAGE_PREFIX
 from fedmerge.rounds.keys import FEDERATION_PREFIX
 from fedmerge.rounds.records import Federation
 from fedmerge.rounds.recovery.ancestry import find_page_time
-from fedmerge.rounds.recovery.continuation import UsedNumber
 from fedmerge.storage.records import ChunkHeader
 from fedmerge.storage.replica_file import read_header
 
@@ -53,12 +52,12 @@ class LogSummary(Schema):
 
 
 class DiskReport(Schema):
-    """``replica_names`` have the form ``OBJECT_ID.CHUNK_INDEX``. ``used_numbers`` are by federation id."""
+    """``replica_names`` have the form ``OBJECT_ID.CHUNK_INDEX``."""
 
     node: str
     log: LogSummary | None
     replica_names: frozenset[str]
-    used_numbers: dict[str, UsedNumber] = {}  # noqa: RUF012 (pydantic copies the default)
+    mark: HighWaterMark | None = None
 
 
 class HeaderRequest(Schema):
@@ -104,8 +103,7 @@ def create_disk_report(config: NodeConfig) -> DiskReport:
             page_time=find_page_time(snapshot),
         )
     replica_names = frozenset(path.name for path in _list_replica_paths(config))
-    used_numbers = mark.used_numbers if (mark := read_mark(config)) else {}
-    return DiskReport(node=config.name, log=summary, replica_names=replica_names, used_numbers=used_numbers)
+    return DiskReport(node=config.name, log=summary, replica_names=replica_names, mark=read_mark(config))
 
 
 def read_replica_headers(config: NodeConfig, request: HeaderRequest) -> HeaderList:

@@ -1,0 +1,13 @@
+# A restore was complete although another node's mark proved a later state
+
+**Found by.** An independent test of the fix that added the marks.
+
+**Symptom.** Two of three machines returned from images, and the third had lost its log. The restore reported `is_complete`, a rotated token worked again, and a version number recurred.
+
+**Cause.** A mark was compared only with its own node's log.
+
+**Fix.** Every node reports its mark. One that is ahead of the selected state, and over 2 s later, makes the recovery incomplete. The 2 s allow for a commit that only the lost log had, which was not confirmed.
+
+**Cost.** An unconfirmed commit after an idle time, in only the lost log, now suspends the tokens.
+
+**Test.** `tests/recovery/test_diverged_sources.py::test_mark_of_a_node_without_a_log_shows_that_the_other_logs_are_outdated`.
