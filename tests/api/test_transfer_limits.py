@@ -100,15 +100,22 @@ def test_chunk_with_repeated_indices_rejects_its_upload(create_federation, valid
     assert [item.code for item in federation.operator.get_status().rejected_uploads] == [code]
 
 
-def test_refusal_reaches_a_client_that_reads_only_after_its_slow_body(shared_cluster, create_federation):
-    """aiohttp itself discards an unread body for only 10 s."""
+@pytest.mark.parametrize(("is_committed", "extra_bytes"), [(False, 0), (False, 65 * 2**20), (True, 0)])
+def test_refusal_reaches_a_client_that_reads_only_after_its_slow_body(
+    shared_cluster, create_federation, is_committed, extra_bytes
+):
+    """aiohttp itself discards an unread body for only 10 s. A committed upload's chunk gets 204 unread."""
     federation = create_federation()
-    path = ROUTES["put_chunk"].format_path(federation=federation.name, upload_id="0" * 32, index=0)
+    upload_id = federation.upload("a")["a"].upload_id if is_committed else "0" * 32
+    path = ROUTES["put_chunk"].format_path(federation=federation.name, upload_id=upload_id, index=0)
     token, body = federation.members["a"].credentials.token, bytes(150)
     with open_tls(shared_cluster.nodes["node-1"].config) as connection:
-        headers = f"Host: n\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
+        headers = (
+            f"Host: n\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body) + extra_bytes}\r\n\r\n"
+        )
         connection.sendall(f"PUT {path} HTTP/1.1\r\n{headers}".encode())
         send_slowly(connection, body, 15)
+        connection.sendall(bytes(extra_bytes))
         statuses = []
         for request in (b"", b"GET /v1/health HTTP/1.1\r\nHost: n\r\n\r\n"):
             connection.sendall(request)
@@ -116,4 +123,4 @@ def test_refusal_reaches_a_client_that_reads_only_after_its_slow_body(shared_clu
                 response.begin()
                 response.read()
                 statuses.append(response.status)
-    assert statuses == [404, 200]
+    assert statuses == [204 if is_committed else 404, 200]

@@ -16,6 +16,7 @@ from tests.end_to_end.test_refit_approvals import (
     get_deployment,
     review_latest_version,
 )
+from tests.node.test_coordinator_faults import ControlledCluster
 from tests.recovery.test_lost_files import delete_replicas, read_object_ids, run_operator_command
 from tests.support.federations import create_random_update, start_federation
 from tests.support.mean_steps import create_trained_update
@@ -128,3 +129,27 @@ def test_chunk_that_returns_replaces_its_damaged_copy_in_the_archive(
         cluster.restart("node-1")
     wait_until(lambda: archived_path.read_bytes() != b"damaged", "the new copy")
     assert run_archive_command(cluster, "verify")["verified_object_count"] == 3
+
+
+def test_archived_chunk_that_no_node_can_store_stays_available(directory_url, tmp_path):
+    def count_failed_repairs():
+        logs = (node.log_path.read_text() for node in cluster.nodes.values())
+        return max(log.count("Repair from the archive failed") for log in logs)
+
+    with ControlledCluster(tmp_path / "cluster", node_count=2) as cluster:
+        federation = start_federation(cluster, tmp_path)
+        run_archive_command(cluster, "configure", directory_url)
+        version = federation.run_round()
+        wait_until_archived(cluster)
+        object_id = read_object_ids(cluster, federation, version.number)["model"]
+        cluster.kill(*cluster.nodes)
+        control_paths = [cluster.write_control(f"{name}.disk-full") for name in cluster.nodes]
+        for node in cluster.nodes.values():
+            (node.config.data_directory / "chunks/chunks" / f"{object_id}.0").unlink()
+            node.start()
+        wait_until(lambda: count_failed_repairs() >= 2, "a second repair")
+        assert list_unavailable_models(federation.operator) == []
+        for path in control_paths:
+            path.unlink()
+        replica_path = cluster.nodes["node-2"].config.data_directory / "chunks/chunks" / f"{object_id}.0"
+        wait_until(replica_path.exists, "the repair")

@@ -40,7 +40,6 @@ _SWEEP_INTERVAL_SECONDS = 0.5
 # A request buffers about twice this much until its handler reads. ``HttpBody`` avoids copying the rest.
 _READ_BUFFER_BYTES = 2**13
 _CLOSE_TIMEOUT_SECONDS = 0.25
-_MAX_DRAINED_BYTES = 64 * 2**20  # The largest JSON body, which exceeds a chunk.
 _DRAIN_STALL_TIMEOUT_SECONDS = 10.0
 
 
@@ -54,7 +53,7 @@ async def serve_application(
     relays: RelayPool | None = None,
 ) -> AsyncIterator[None]:
     """With ``relays``, ``ssl_context`` must be one of their contexts."""
-    application.middlewares.insert(0, _drain_refused_body)
+    application.middlewares.insert(0, _drain_unread_body)
     if relays:
         application.on_response_prepare.append(partial(_move_bulk_connection, relays))
     runner = web.AppRunner(
@@ -99,14 +98,13 @@ def limit_send_stall(request: web.Request, timeout_seconds: float) -> Iterator[N
 
 
 @web.middleware
-async def _drain_refused_body(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Discard the rest of a refused body while it arrives, because the SDK reads only after it has sent all.
+async def _drain_unread_body(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Discard the rest of an unread body while it arrives, because the SDK reads only after it has sent all.
 
-    aiohttp does that for 10 s in all. The connection's reset then hides the refusal from a slow client.
+    aiohttp does that for 10 s in all. The connection's reset then hides the response from a slow client.
     """
     response = await handler(request)
-    is_unread = not request.content.is_eof()
-    if response.status >= 400 and is_unread and 0 < (request.content_length or 0) <= _MAX_DRAINED_BYTES:
+    if request.content_length and not request.content.is_eof():
         with suppress(OSError, web.RequestPayloadError):
             await response.prepare(request)
             await response.write_eof()

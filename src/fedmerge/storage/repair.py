@@ -140,13 +140,16 @@ class Repairer:
         )
         ring = self._targets.get_ring()
         redundancy = self._targets.get_object_redundancy(recorded).raise_host_count(min_host_count)
+        unstored_indices: set[int] = set()
 
         async def copy_chunk(index: int) -> None:
             # The nodes after a holder have the neighbouring layers, so the merge still reads locally.
             position = find_position(ring, recorded.replicas[index]) or index / len(recorded.chunks)
             holders, is_copied = locations.holders[index], False
             if not holders and recorded.archive_id:
-                holders += await self._restore_archived_chunk(recorded, index, position)
+                if (restored := await self._restore_archived_chunk(recorded, index, position)) == []:
+                    unstored_indices.add(index)
+                holders += restored or []
                 is_copied = bool(holders)
             for _ in range(redundancy.host_count):
                 goal = self.plan_copy(locations.get_coverage(index), redundancy, priority)
@@ -162,13 +165,16 @@ class Repairer:
             self.copied_chunk_count += is_copied
 
         await run_for_each(copy_chunk, locations.list_deficient_indices(redundancy), _COPY_CONCURRENCY)
+        if unstored_indices:  # The record would call them missing, although the archive serves them.
+            return False
         is_recorded = await self._write_record(entry, locations, nodes)
         return is_recorded and not locations.list_deficient_indices(redundancy)
 
     async def _restore_archived_chunk(
         self, recorded: StoredObject, index: int, position: float
-    ) -> list[NodeRecord]:
-        """Return the nodes that hold the chunk now."""
+    ) -> list[NodeRecord] | None:
+        """Return the nodes that hold the chunk now, or None if the archive does not provide it."""
+        replica = None
         header = ChunkHeader(object_id=recorded.object_id, index=index, chunk=recorded.chunks[index])
         try:
             replica = Replica(header, await self._archive.fetch_chunk(recorded, index))
@@ -176,7 +182,7 @@ class Repairer:
             return await self._writer.write_chunk(replica, position, goal)
         except UnavailableError as error:
             logger.warning("Repair from the archive failed: %s", error.__cause__ or error)
-            return []
+            return None if replica is None else []
 
     async def record_replicas(self, entry: ObjectEntry) -> bool:
         """Record the replicas that the nodes have now. Return false if the record or a node has changed."""
