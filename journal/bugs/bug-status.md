@@ -27,6 +27,13 @@
 | A restore counts on an archive that it cannot read | `tests/known_issues/test_lost_data.py::test_restore_does_not_count_on_the_chunks_of_a_lost_archive` |
 | A restore waits only two minutes for a voter | `tests/recovery/test_diverged_sources.py::test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored` |
 
+### Faults that the objective does not show
+
+| Bug | Test |
+| --- | --- |
+| The classifier's term is 0 for every model if the base is untrained | `tests/known_issues/test_objective.py::test_classifier_from_an_untrained_base_has_a_lower_objective_than_its_negation_and_the_plain_mean`<br>`tests/known_issues/test_objective.py::test_guard_refuses_a_faulty_discriminant_from_an_untrained_base` |
+| [A version is not the objective's minimum](../design/objective-on-uploads.md#what-remains) | `tests/known_issues/test_objective.py::test_version_with_kronecker_importance_has_a_lower_objective_than_its_perturbations` |
+
 ### Averaging and estimated class means
 
 | Bug | Test |
@@ -39,6 +46,7 @@
 | Late statistics lower a version below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_the_only_member_with_several_classes_is_late` |
 | Predicted features are unchecked without a backbone | `tests/merge/reference/test_prediction_check.py::test_prediction_is_checked_if_the_spec_has_no_backbone` |
 | An accurate transformer improves slowly | No test. It needs a pretrained model, which CI does not have. |
+| A reference file allows a step that costs accuracy | No test. It needs a pretrained model, which CI does not have. |
 | A ResNet's first unfrozen version loses accuracy | `tests/known_issues/test_partial_training.py::test_unfreezing_a_trained_network_on_few_classes_per_member_keeps_its_accuracy` |
 | Only late inputs cost accuracy | `tests/known_issues/test_partial_training.py::test_round_of_only_late_inputs_keeps_the_accuracy_of_a_batch_norm_network` |
 
@@ -47,6 +55,7 @@
 | Bug | Test |
 | --- | --- |
 | A new class displaces a look-alike without samples | `tests/merge/classifier/test_new_classes.py::test_new_class_takes_at_most_half_of_the_accuracy_of_a_nearly_identical_class` |
+| [The protection of old classes lowers a new class's recall](new-class-takes-unrelated-samples.md) | No test. The journal has the measurements. |
 | A trained backbone forgets absent classes | `tests/torch/test_partial_rounds.py::test_ten_rounds_of_a_trained_backbone_keep_the_absent_classes_of_a_cosine_head` |
 | Absent look-alikes at the centre of the features lose their predictions | `tests/merge/classifier/test_placeholders.py::test_absent_look_alikes_at_the_center_of_the_features_keep_their_accuracy` |
 | An absent member's classes lose over 5 points | `tests/properties/test_absent_members.py::test_exclusive_classes_lose_at_most_five_points_on_average_in_three_absences` |
@@ -59,7 +68,7 @@
 
 | Bug | Test |
 | --- | --- |
-| A withheld layer is below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_two_members_train_a_hidden_layer` |
+| A withheld layer is below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_two_members_train_a_hidden_layer`<br>`tests/known_issues/test_objective.py::test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs` |
 | Blinding noise costs over 10 points | `tests/known_issues/test_small_federations.py::test_exact_repetitions_after_rollbacks_cost_at_most_ten_points` |
 
 ### Changes that no other input hides
@@ -70,6 +79,7 @@
 | The noise of running statistics is limited | `tests/known_issues/test_privacy.py::test_repeated_merge_hides_running_means_that_differ_by_a_standard_deviation` |
 | Changes are not counted per column | `tests/known_issues/test_privacy.py::test_columns_that_one_member_changed_are_not_published` |
 | Weight decay counts as a change in a vector | `tests/known_issues/test_privacy.py::test_weight_decay_of_the_others_does_not_reveal_the_only_change_of_a_vector_element` |
+| [Weight decay counts as a change before a BatchNorm and in a late update](weight-decay-counts-as-change.md) | No test. |
 | Blinded repetitions exceed the bound | `tests/known_issues/test_privacy.py::test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bound` |
 | The noise of rare classes can be averaged away | `tests/known_issues/test_privacy.py::test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory` |
 
@@ -97,6 +107,8 @@
 | A copy of a killed export has dangling links | `tests/client/test_file_switch.py::test_visible_entries_of_a_killed_export_are_complete` |
 | `open` can fail during an export | `tests/client/test_file_switch.py::test_open_that_is_preempted_until_the_export_ends_resolves_its_link` |
 | A script's own `state_dict` has the catalog's rows | `tests/integrations/test_row_order.py::test_state_dictionary_of_a_member_with_a_part_of_the_catalog_follows_its_labels` |
+| [An early or unrecorded checkpoint is overwritten silently](checkpoint-overwritten-by-start-round.md) | No test. |
+| [A rejection that SDK 0.4.0 has handled leaves no record](rejected-training-of-earlier-release.md) | No test. It needs that release. |
 
 ### Resources that no limit counts
 
@@ -123,12 +135,14 @@
 | Limit | Why it has no `xfail` test |
 | --- | --- |
 | After the loss of all disks, the [archive](../../docs/operator/archive.md#restore-from-it) lacks the changes within its lag. | The archive is asynchronous. |
+| A file that fails to copy holds the archived metadata for two minutes under each coordinator. The archive then names it without having it. | One file must not stop the archiving of the metadata. |
 | A [recovery](../../docs/operator/recovery.md#after-metadata-was-lost) that lacks two commit logs loses the changes that only they have, suspends all tokens, and can miscount the week's rounds. | A commit is in two logs. |
 | If every disk and `FILE.restores` are lost, and the clock is behind that of an earlier restore, [version numbers](../../docs/operator/recovery.md#after-metadata-was-lost) can recur. | Nothing that survives has the earlier numbers. |
 | Before a federation's first version, [evidence](../../docs/operator/evidence.md#the-report) reports the uploads of a round that was cancelled before a restore as `lost`. | Without a model, the restore publishes no manifest that could name its round. |
 | [Evidence](../../docs/operator/evidence.md#the-report) cannot tell which of a member's accepted uploads in one round a release before 0314fa8 rejected. | Those releases recorded no digest. |
 | A [restore](../../docs/operator/recovery.md#diverged-sources) on machines that kept the commit logs of a trial restore from the same backup continues that trial. Delete `commit-log/` after a trial. | The sources equal those of a real second restore. |
 | A damaged metadata segment ends a restore from the [archive](../../docs/operator/archive.md#restore-from-it) there, and a spec above 1 MiB is lost with the chunks, like a model. | Both are reported; only the snapshot has two files. |
+| A [return to the earlier release](../../docs/operator/guide.md#return-to-the-earlier-release) loses every change since the backup, and revoked member tokens work again. | That release cannot read the later commit logs. |
 | A cluster with two replicas loses uploads with two hosts, unless they share a [zone](../../docs/operator/zones.md). | No copy remains. |
 | Whole-machine copies of all [voters](../../docs/operator/voters.md#limits) serve their old store, and a copy of unused bundles creates a second cluster. | Nothing on a copy shows its age. |
 | With one of three [voters](../../docs/operator/voters.md#limits) down, a restart of another stops the service; after the demotion, a lost disk needs `force-quorum`. | Two voters cannot prove that they are current. |
@@ -149,8 +163,9 @@
 | A 16-bit round that [resumes](../../docs/member/pytorch-training.md#checkpoints) from a checkpoint differs by rounding. | No checkpoint holds the rounding errors. |
 | A round that covers under 80% of the learned classes takes a shorter [step](../../docs/internals/merge-method.md#the-step), so the federation learns more slowly, and hardly at all from a few classes. | The step protects the other classes. |
 | With few images per class, the [confidence](../../docs/reference/accuracy.md#known-weaknesses) is poorly calibrated, and it accepts most new look-alike products. The federation stays below pooled training. | These are accuracy targets, which the benchmarks measure. |
+| The [objective](../../docs/internals/merge-method.md#the-classifier) does not notice a classifier whose estimated error is up to 10 or 15 points above the plain mean's, or 33 in a round with a new class. It has missed a real loss of 41 points. | Without the tolerance, the guard would leave new classes unlearned. |
 | A full-size round [misses](../../docs/reference/performance.md) its targets for time and memory. | These are speed targets, which the benchmarks measure. |
-| GPUs, ARM, the Dockerfile and the accuracy with over 32,768 classes are untested. Versions of algorithms 1 to 3 cannot score another model. | No fault is known in the former, and released algorithms are frozen. |
+| GPUs, ARM, the Dockerfile and the accuracy with over 32,768 classes are untested, as is the [test of a reference file](untested-reference-without-base.md) without a base on few samples of look-alike classes. Versions of algorithms 1 to 3 cannot score another model. | No fault is known in the former, and released algorithms are frozen. |
 
 ## Fixed since 5d6e97d3
 

@@ -11,14 +11,16 @@ from torch import nn
 from benchmarks.class_coverage import CLASS_COUNT, CoverageFederation
 from fedmerge import Update, merge_updates
 from fedmerge.merge.averaging import kronecker
+from fedmerge.merge.classifier import component
 from fedmerge.merge.classifier import layer as classifier_layer
 from fedmerge.torch import create_update, derive_spec, load_model
 from fedmerge.torch.model.state import copy_model_arrays
-from tests.known_issues.support import check_promise
+from tests.known_issues.support import PromiseViolationError, check_promise
 from tests.merge.averaging.support import create_linear_spec, stack_arrays
-from tests.merge.averaging.test_extrapolation import EQUAL_SHARES, create_round
+from tests.merge.averaging.test_extrapolation import EQUAL_SHARES, create_round, merge_with_base
 from tests.merge.averaging.test_kronecker import DenseLayer, fold_tensors
 from tests.merge.classifier.support import GaussianFederation
+from tests.merge.test_objective import create_inputs, merge_members, perturb_tensor
 
 
 def test_version_scores_no_worse_on_the_uploaded_weights_than_their_importance_weighted_mean():
@@ -29,6 +31,21 @@ def test_version_scores_no_worse_on_the_uploaded_weights_than_their_importance_w
     layer = DenseLayer(members, EQUAL_SHARES, has_base=True)
     objective, mean_objective = map(layer.evaluate, (fold_tensors(result.tensors), layer.compute_mean()))
     check_promise(objective <= 1.001 * mean_objective, f"{objective=:.3g}, {mean_objective=:.3g}")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="The objective omits rows that promise 7 withholds."
+)
+def test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs():
+    spec = create_linear_spec(has_bias=False)
+    members, base = create_round(spec, "diagonal")
+    for member in members[1:]:
+        member["weight/weight"][0] = base["weight"][0]
+    fisher, values = (stack_arrays(members, f"{prefix}/weight") for prefix in ("fisher", "weight"))
+    expected = np.average(values, axis=0, weights=fisher / fisher.mean(axis=(1, 2), keepdims=True) + 0.01)
+    errors = np.abs(merge_with_base(spec, members, base)["weight"] - expected).max(axis=1)
+    assert errors[1:].max() < 1e-5
+    check_promise(errors[0] < 1e-5, f"Row 0 differs from the importance-weighted mean by {errors[0]:.3g}.")
 
 
 @pytest.mark.parametrize("changing_count", [1, 2, 3])
@@ -156,3 +173,53 @@ def test_objective_of_a_classifier_does_not_depend_on_the_merged_backbone(monkey
     monkeypatch.setattr(kronecker.KroneckerLayer, "compute_solution", kronecker.KroneckerLayer.compute_mean)
     scores = merge().model_objectives, expected
     check_promise(scores[0] == scores[1], f"One model has the objectives {scores}.")
+
+
+MINIMUM_XFAIL = pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="The trust and the extrapolation leave the minimum."
+)
+
+
+@pytest.mark.parametrize(
+    ("is_parallel", "seed"),
+    [(False, 1), *(pytest.param(*case, marks=MINIMUM_XFAIL) for case in [(False, 0), (True, 0), (True, 1)])],
+)
+def test_version_with_kronecker_importance_has_a_lower_objective_than_its_perturbations(is_parallel, seed):
+    base, members = create_inputs("kronecker", seed, is_parallel)
+    published = merge_members(base, members).tensors
+    models = [perturb_tensor(published, name, 0.02) for name in base]
+    result = merge_members(base, members, scored_models=[base, *models])
+    objective, (base_objective, *objectives) = result.objective, result.model_objectives
+    assert objective < base_objective
+    check_promise(objective < min(objectives), f"{objective=}, but a perturbation has {min(objectives)}.")
+
+
+UNTRAINED_BASE_XFAIL = pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="No error exceeds that of an untrained plain mean."
+)
+
+
+@UNTRAINED_BASE_XFAIL
+def test_classifier_from_an_untrained_base_has_a_lower_objective_than_its_negation_and_the_plain_mean():
+    federation = GaussianFederation()
+    updates = federation.create_updates()
+    negated = {name: -array for name, array in federation.merge_updates(updates).tensors.items()}
+    result = federation.merge_updates(updates, scored_models=[negated])
+    objective, objectives = result.objective, (result.mean_objective, *result.model_objectives)
+    check_promise(objective < min(objectives), f"{objective=}, and the other two models have {objectives}.")
+
+
+@UNTRAINED_BASE_XFAIL
+def test_guard_refuses_a_faulty_discriminant_from_an_untrained_base(monkeypatch):
+    federation, term_type = GaussianFederation(), component.ScoredClassifier
+
+    def create_faulty_term(inputs, layer, discriminant, *arguments):
+        return term_type(inputs, layer, {name: -array for name, array in discriminant.items()}, *arguments)
+
+    monkeypatch.setattr(component, "ScoredClassifier", create_faulty_term)
+    result = federation.merge_updates(updates := federation.create_updates())
+    assert result.objective == result.mean_objective
+    for name, array in result.tensors.items():
+        inputs = np.array([update.tensors[name] for update in updates])
+        is_in_range = (inputs.min(axis=0) <= array) & (array <= inputs.max(axis=0))
+        check_promise(is_in_range.all(), f"The published {name} is outside the range of the inputs.")
