@@ -7,7 +7,7 @@ from contextvars import ContextVar
 
 from fedmerge.node.api import versions
 from fedmerge.node.coordinator import merging
-from fedmerge.rounds import lifecycle, progression, uploads
+from fedmerge.rounds import lifecycle, progression, repeated_trainings, uploads
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.storage.replica_access import ReplicaAccess
 
@@ -48,7 +48,13 @@ def _plant_early_receipt(is_active):
 
 
 def _plant_double_count(is_active):
-    """A node finds no earlier receipt, so an update that is sent again enters the next round."""
+    """A node finds no earlier receipt or input, so an update that is sent again enters the next round."""
+    list_digests = repeated_trainings._list_merged_digests
+
+    async def list_no_digests(*arguments):
+        return set() if is_active() else await list_digests(*arguments)
+
+    repeated_trainings._list_merged_digests = list_no_digests
     get_key = FederationKeys.get_receipt_key
     FederationKeys.get_receipt_key = lambda self, member, digest: get_key(
         self, member, os.urandom(32).hex() if is_active() else digest
