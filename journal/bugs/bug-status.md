@@ -103,6 +103,7 @@
 | `start_round` overwrites a loaded checkpoint | `tests/torch/test_member_checkpoints.py::test_model_checkpoint_that_start_round_overwrites_must_be_loaded_again` |
 | An average of Lightning checkpoints has the wrong class order | `tests/integrations/test_row_order.py::test_average_of_checkpoints_in_a_round_of_the_script_keeps_its_classes` |
 | A script's own `state_dict` has the catalog's order | `tests/integrations/test_row_order.py::test_state_dictionary_in_a_round_of_the_script_follows_its_labels` |
+| [The rows of a barely trained own classifier are permuted](own-classifier-rows.md) | `tests/torch/test_own_weights.py::test_logits_of_the_labels_survive_the_start_and_a_restart` |
 | A merged `peft` model skips a version's adapters | `tests/torch/test_peft_exports.py::test_unmerged_weights_load_into_a_merged_model_with_other_base_weights` |
 | A copy of a killed export has dangling links | `tests/client/test_file_switch.py::test_visible_entries_of_a_killed_export_are_complete` |
 | `open` can fail during an export | `tests/client/test_file_switch.py::test_open_that_is_preempted_until_the_export_ends_resolves_its_link` |

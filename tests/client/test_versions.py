@@ -101,3 +101,20 @@ def test_chain_with_a_changed_manifest_is_refused(create_federation, tmp_path, c
     assert_integrity_error("version_forked", history.record_manifest, versions[3].manifest)
     assert_integrity_error("version_forked", history.record_chain, [item.manifest for item in chain])
     assert history.get_highest_version() == 1
+
+
+def test_store_that_was_copied_back_to_before_the_first_version_is_refused(tmp_path):
+    """Unlike a restored cluster, it does not declare the loss of version 1."""
+    data_directory = tmp_path / "cluster"
+    with LocalCluster(data_directory, 2, thread_count=1) as cluster:
+        federation = start_federation(cluster, tmp_path, 1)
+    shutil.copytree(data_directory, tmp_path / "backup")
+    with LocalCluster(data_directory, thread_count=1):
+        federation.run_round()
+        assert federation.clients["member-00"].get_latest_version().number == 1
+    shutil.rmtree(data_directory)
+    (tmp_path / "backup").rename(data_directory)
+    with LocalCluster(data_directory, thread_count=1):
+        client = Client(federation.config_paths["member-00"])
+        assert_integrity_error("version_regressed", client.get_latest_version)
+        assert_integrity_error("version_regressed", client.get_status)

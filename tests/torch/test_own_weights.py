@@ -33,7 +33,14 @@ def train_member(member, epoch_count=1):
     train_batches(member, member.model, optimizer, BATCHES * epoch_count)
 
 
-@pytest.mark.parametrize(("label_count", "epoch_count"), [(3, 0), (3, 20), (4, 20)])
+UNTRAINED_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Predictions at chance level show no row order."
+)
+
+
+@pytest.mark.parametrize(
+    ("label_count", "epoch_count"), [(3, 0), (3, 20), (4, 20), pytest.param(4, 0, marks=UNTRAINED_XFAIL)]
+)
 def test_logits_of_the_labels_survive_the_start_and_a_restart(create_federation, label_count, epoch_count):
     config, model = create_config(create_federation, create_model()), create_model(label_count)
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
