@@ -7,7 +7,7 @@ that member's whole change.
 
 **Cause.** The rule for rare changes counted every input whose row differed from the base's.
 
-**Fix.** In algorithm 5, `merge/weight_decay.py` finds the rows whose elements moved toward 0 by a function of their magnitude. A test for a multiple of the base
+**Fix.** In algorithm 5, `formats/decayed_rows.py` finds the rows whose elements moved toward 0 by a function of their magnitude. A test for a multiple of the base
 would miss the L2 penalty of `torch.optim.Adam`, which moves all elements about equally far. Such rows count as unchanged, for the mean step too.
 
 A first version also kept the base's row where weight decay had removed a unit, which revived it with the running variance of a dead one. So decay still counts

@@ -18,6 +18,7 @@ from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS
 from fedmerge.torch.model.state import copy_model_arrays
 from tests.end_to_end.test_differencing import History
 from tests.known_issues.support import PromiseViolationError, check_promise
+from tests.merge.test_decayed_rows import EMBEDDING, PRIVATE_ROWS, create_embedding_updates
 from tests.merge.test_rare_changes import list_downloads, merge_changes
 from tests.support.catalogs import create_class_names
 from tests.support.recovery import (
@@ -164,6 +165,34 @@ def test_weight_decay_of_the_others_does_not_reveal_the_only_change_of_a_vector_
         updates.append(create_update(BASE | {name: bias}, create_change(member, 1), 0))
     published = merge_updates(SPEC, updates, base_model=BASE, thread_count=1).tensors[name] - BASE[name]
     check_hidden([published[32:], BASE[name][32:]], change, max_share=0.95)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="Few elements do not show that they only decayed."
+)
+@pytest.mark.parametrize(("optimizer_name", "column_count"), [("adamw_2e-5", 4), ("adam_l2", 8)])
+def test_weight_decay_of_the_others_does_not_reveal_the_only_change_of_a_narrow_row(
+    optimizer_name, column_count
+):
+    spec, base, updates = create_embedding_updates(optimizer_name, column_count)
+    check_private_rows_are_withheld(spec, base, updates)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="The merge counts the noise as a change."
+)
+def test_decayed_rows_that_an_earlier_sdk_blinded_do_not_reveal_the_only_change():
+    spec, base, updates = create_embedding_updates("adamw_1e-3", 64)
+    updates[1:] = (
+        blind_update(spec, item, base, {EMBEDDING: 1.5}, 1, skips_decayed_rows=False) for item in updates[1:]
+    )
+    check_private_rows_are_withheld(spec, base, updates)
+
+
+def check_private_rows_are_withheld(spec, base, updates):
+    published = merge_updates(spec, updates, base_model=base, thread_count=1).tensors[EMBEDDING]
+    row_count = np.count_nonzero((published != base[EMBEDDING])[PRIVATE_ROWS].any(axis=1))
+    check_promise(not row_count, f"The version changes {row_count} rows that only one member trained.")
 
 
 @pytest.mark.xfail(

@@ -20,6 +20,7 @@ from fedmerge.client.count_sketch import (
     sum_named_rows,
 )
 from fedmerge.client.noise_seed import create_noise_generator
+from fedmerge.formats.decayed_rows import find_decayed_rows, is_batch_norm_source
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.reference import has_large_backbone
@@ -164,9 +165,18 @@ def list_blinded_names(variances: Variances) -> set[str]:
 
 
 def blind_update(
-    spec: ModelSpec, update: Update, base: Mapping[str, Array], variances: Variances, salt: int
+    spec: ModelSpec,
+    update: Update,
+    base: Mapping[str, Array],
+    variances: Variances,
+    salt: int,
+    skips_decayed_rows: bool = True,
 ) -> Update:
-    """Return ``update`` with noise. ``base`` has its rows, and each repetition needs another ``salt``."""
+    """Return ``update`` with noise. ``base`` has its rows, and each repetition needs another ``salt``.
+
+    With ``skips_decayed_rows``, a row that only decayed gets no noise. The merge would count that noise as a
+    change, although it is too small to hide another member's.
+    """
     arrays, noise_norm, change_norm = dict(update.arrays), 0.0, 0.0
     blinded_names = list_blinded_names(variances)
     for name, array in sorted(update.tensors.items()):
@@ -176,9 +186,13 @@ def blind_update(
         rows, base_rows = (np.moveaxis(np.atleast_1d(item), axis, 0) for item in (array, base[name]))
         squares = np.square(np.subtract(rows, base_rows, dtype=np.float64))
         row_squares = squares.sum(tuple(range(1, rows.ndim)))
+        change_norm += float(row_squares.sum())
+        is_changed = row_squares > 0
+        if skips_decayed_rows and name in blinded_names and not is_batch_norm_source(spec, name):
+            is_changed &= ~_find_decayed_rows(rows, base_rows, is_changed)
+            squares[~is_changed] = row_squares[~is_changed] = 0
         row_variances = np.broadcast_to(variances.get(name, 0.0), len(rows))
         noise_norm += float((row_variances * row_squares).sum())
-        change_norm += float(row_squares.sum())
         column_variances = np.zeros(1)
         if COLUMNS_PREFIX + name in variances:
             column_squares = squares.sum((0, *range(2, rows.ndim))) * variances[COLUMNS_PREFIX + name]
@@ -186,7 +200,7 @@ def blind_update(
             kernel_size, row_count = math.prod(rows.shape[2:]), int(np.count_nonzero(row_squares)) or 1
             column_variances = np.repeat(column_squares / (row_count * kernel_size), kernel_size)
         if name in blinded_names:
-            blinded = _blind_tensor(rows, base_rows, row_variances, column_variances, salt)
+            blinded = _blind_tensor(rows, base_rows, is_changed, row_variances, column_variances, salt)
             blinded = np.ascontiguousarray(np.moveaxis(blinded, 0, axis))
             arrays[WEIGHT_PREFIX + name] = blinded.reshape(array.shape)
     arrays[NOISE_VARIANCE_KEY] = np.array(noise_norm / (change_norm or 1), np.float32)
@@ -202,21 +216,38 @@ def blind_update(
     return Update(arrays, update.sample_count, update.base_version, update.base_digest)
 
 
-def _blind_tensor(array: Array, base: Array, variances: Array, column_variances: Array, salt: int) -> Array:
+def _find_decayed_rows(array: Array, base: Array, is_changed: Array) -> Array:
+    def dot_rows(first: Array, second: Array) -> Array:
+        return np.asarray(np.einsum("ij,ij->i", first, second, dtype=np.float64))
+
+    shape = len(array), math.prod(array.shape[1:])
+    array, base, is_decayed = array.reshape(shape), base.reshape(shape), np.zeros(shape[0], bool)
+    for rows in _list_row_blocks(*shape):
+        is_decayed[rows] = find_decayed_rows(array[rows], base[rows], is_changed[rows], dot_rows)
+    return is_decayed
+
+
+def _list_row_blocks(row_count: int, column_count: int) -> list[slice]:
+    block_length = max(_BLOCK_SIZE // max(column_count, 1), 1)
+    return [slice(start, start + block_length) for start in range(0, row_count, block_length)]
+
+
+def _blind_tensor(
+    array: Array, base: Array, is_changed: Array, variances: Array, column_variances: Array, salt: int
+) -> Array:
     """Add isotropic noise to each row, with its one of ``variances`` times the squared norm of its change.
 
-    Each changed row also gets the absolute ``column_variances``.
+    Each row also gets the absolute ``column_variances``. A row outside the mask ``is_changed`` gets no noise.
     """
     generator = create_noise_generator(array, salt)
     shape = math.prod(array.shape[:1]), math.prod(array.shape[1:])
     blinded, base = array.reshape(shape).copy(), base.reshape(shape)
     limit = float(ml_dtypes.finfo(array.dtype).max)  # type: ignore[no-untyped-call]
-    row_count = max(_BLOCK_SIZE // max(shape[1], 1), 1)
-    for rows in (slice(start, start + row_count) for start in range(0, shape[0], row_count)):
+    for rows in _list_row_blocks(*shape):
         change = blinded[rows].astype(np.float64) - base[rows]
         squares = np.square(change).sum(axis=1, keepdims=True)
         row_variances = variances[rows, None] * squares / max(shape[1], 1)
-        deviations = np.sqrt(row_variances + (squares > 0) * column_variances)
+        deviations = np.sqrt(is_changed[rows, None] * (row_variances + column_variances))
         change += deviations * generator.standard_normal(change.shape)
         # Rounding to the nearest 16-bit value would remove small noise, so the rounding is stochastic.
         dither = (deviations > 0) * generator.uniform(-0.5, 0.5, change.shape) * np.spacing(blinded[rows])

@@ -61,12 +61,16 @@ _HAS_CHANGES_FIELD = "has_changes"
 
 
 class Blinding(StoredRecord):
-    """``digest`` is that of the update with its noise. With ``keeps_quantization``, 8-bit changes stay so."""
+    """``digest`` is that of the update with its noise. With ``keeps_quantization``, 8-bit changes stay so.
+
+    With ``skips_decayed_rows``, rows that only decayed have no noise. Records of earlier SDKs lack both.
+    """
 
     variances: dict[str, float | list[float]]
     salt: int
     digest: Digest
     keeps_quantization: bool = False
+    skips_decayed_rows: bool = False
 
 
 def list_replaced_manifests(
@@ -222,7 +226,12 @@ class RepeatedChanges:
             return update
         published = self._read_base(update.base_version, update.base_digest)
         return self._add_noise(
-            update, published, blinding.variances, blinding.salt, blinding.keeps_quantization
+            update,
+            published,
+            blinding.variances,
+            blinding.salt,
+            blinding.keeps_quantization,
+            blinding.skips_decayed_rows,
         )
 
     def _add_noise(
@@ -232,10 +241,13 @@ class RepeatedChanges:
         variances: Variances,
         salt: int,
         keeps_quantization: bool,
+        skips_decayed_rows: bool,
     ) -> Update:
         spec = self._client.get_spec()
         base = _select_classes(spec, published, update.class_names)
-        blinded = blind_update(spec, update.decode_changes(published), base, variances, salt)
+        blinded = blind_update(
+            spec, update.decode_changes(published), base, variances, salt, skips_decayed_rows
+        )
         if keeps_quantization:
             return _quantize_blinded_tensors(spec, blinded, update, published, variances)
         return blinded
@@ -286,8 +298,16 @@ class RepeatedChanges:
             len(list_blinded_names(variances)),
         )
         salt = chain[-1].version
-        blinded = self._add_noise(update, published, variances, salt, keeps_quantization=True)
-        record = Blinding(variances=variances, salt=salt, digest=blinded.digest, keeps_quantization=True)
+        blinded = self._add_noise(
+            update, published, variances, salt, keeps_quantization=True, skips_decayed_rows=True
+        )
+        record = Blinding(
+            variances=variances,
+            salt=salt,
+            digest=blinded.digest,
+            keeps_quantization=True,
+            skips_decayed_rows=True,
+        )
         with translate_state_errors():
             create_directory((path := self._get_path(update.digest, ".json")).parent)
             with replace_file(path, 0o600) as file:

@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fedmerge.formats.decayed_rows import find_decayed_rows, is_batch_norm_source
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.update_schema import WEIGHT_PREFIX
 from fedmerge.merge.averaging.batch_norm import hide_statistic
@@ -23,12 +24,7 @@ from fedmerge.merge.parallel import list_row_blocks
 from fedmerge.merge.permutation import compute_axis_index, compute_column_index, permute_tensor
 from fedmerge.merge.shares import MIN_CONTRIBUTOR_COUNT, find_hiding_inputs
 from fedmerge.merge.views import ContextView, OverridingContext
-from fedmerge.merge.weight_decay import (
-    find_decayed_rows,
-    find_halved_rows,
-    is_batch_norm_source,
-    is_unit_weight,
-)
+from fedmerge.merge.weight_decay import find_halved_rows, is_unit_weight
 
 _MAX_EXPLAINED_SHARE = 16 / 17
 """What a fit recovers of a change if a third input has the least size weight."""
@@ -115,7 +111,10 @@ def count_changes(inputs: AlignedInputs, name: str, rows: slice, max_count: int)
             values = _read_rows(inputs, index, name, held if order is None else order[held])
             base_rows = _order_columns(inputs, index, name, base[convert_to_slice(held - first_row)])
             is_changed = (values != base_rows).any(axis=1)
-            if ignores_decay and (is_decayed := find_decayed_rows(values, base_rows, is_changed)).any():
+            if (
+                ignores_decay
+                and (is_decayed := find_decayed_rows(values, base_rows, is_changed, dot_rows)).any()
+            ):
                 is_changed &= ~is_decayed
                 decay_counts[: 1 + is_hiding[index], held[is_decayed]] += 1
                 is_halved[held[is_decayed]] |= find_halved_rows(values[is_decayed], base_rows[is_decayed])

@@ -1,0 +1,107 @@
+"""Rounding errors and blinding noise do not make a row that only decayed count as trained."""
+
+from functools import cache, partial
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from fedmerge import Update, merge_updates
+from fedmerge.client.blinding import COLUMNS_PREFIX, blind_update
+from fedmerge.formats.changes import decode_change, encode_change
+from fedmerge.formats.decayed_rows import find_decayed_rows
+from fedmerge.merge.kernels.floats import dot_rows
+from fedmerge.torch import derive_spec
+from fedmerge.torch.model.state import copy_model_arrays
+
+EMBEDDING = "0.weight"
+SHARED_ROWS, PRIVATE_ROWS = slice(0, 32), slice(32, 64)
+OPTIMIZERS = {
+    "adamw_1e-5": partial(torch.optim.AdamW, lr=1e-5),
+    "adamw_2e-5": partial(torch.optim.AdamW, lr=2e-5),
+    "adamw_5e-5": partial(torch.optim.AdamW, lr=5e-5),
+    "adamw_1e-3": partial(torch.optim.AdamW, lr=1e-3),
+    "sgd_below_one_ulp": partial(torch.optim.SGD, lr=1e-3, weight_decay=4e-5),
+    "adam_l2": partial(torch.optim.Adam, lr=1e-4, weight_decay=1e-4),
+}
+
+
+def train_rows(base, optimizer_name, trained_row_count, step_count, seed):
+    """The first ``trained_row_count`` rows get random gradients, and the others get 0."""
+    weight, generator = nn.Parameter(torch.tensor(base)), torch.Generator().manual_seed(seed)
+    optimizer, weight.grad = OPTIMIZERS[optimizer_name]([weight]), torch.zeros_like(weight)
+    for _ in range(step_count):
+        weight.grad[:trained_row_count].normal_(generator=generator)
+        optimizer.step()
+    return weight.detach().numpy()
+
+
+@cache
+def train_embeddings(optimizer_name, column_count):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Embedding(96, column_count), nn.Linear(column_count, 4))
+    base, row_counts = copy_model_arrays(model), [PRIVATE_ROWS.stop, *[SHARED_ROWS.stop] * 3]
+    embeddings = [
+        train_rows(base[EMBEDDING], optimizer_name, row_count, 1000, seed)
+        for seed, row_count in enumerate(row_counts)
+    ]
+    return derive_spec(model, torch.arange(2)), base, embeddings
+
+
+def create_embedding_updates(optimizer_name, column_count, is_quantized=False):
+    """Return the spec, the base and four updates. Only the first has trained ``PRIVATE_ROWS``."""
+    spec, base, embeddings = train_embeddings(optimizer_name, column_count)
+    if is_quantized:
+        embeddings = [
+            decode_change(base[EMBEDDING], *encode_change(item, base[EMBEDDING])) for item in embeddings
+        ]
+    fisher = {name: np.ones_like(array) for name, array in base.items()}
+    return spec, base, [Update.from_arrays(base | {EMBEDDING: item}, fisher, 100) for item in embeddings]
+
+
+def assert_only_shared_rows_change(spec, base, updates):
+    published = merge_updates(spec, updates, base_model=base, thread_count=1).tensors[EMBEDDING]
+    changed_rows = np.flatnonzero((published != base[EMBEDDING]).any(axis=1))
+    assert changed_rows.tolist() == list(range(SHARED_ROWS.stop))
+
+
+@pytest.mark.parametrize("is_quantized", [False, True])
+@pytest.mark.parametrize(
+    ("optimizer_name", "column_count"),
+    [("adamw_1e-5", 8), ("adamw_2e-5", 64), ("adamw_5e-5", 32), ("sgd_below_one_ulp", 64), ("adam_l2", 12)],
+)
+def test_rows_of_one_member_keep_the_base_after_many_steps_of_decay(
+    optimizer_name, column_count, is_quantized
+):
+    assert_only_shared_rows_change(*create_embedding_updates(optimizer_name, column_count, is_quantized))
+
+
+@pytest.mark.parametrize(
+    "variances", [{EMBEDDING: 1.5}, {COLUMNS_PREFIX + EMBEDDING: [1.5] * 64}], ids=["rows", "columns"]
+)
+@pytest.mark.parametrize("optimizer_name", ["adamw_1e-3", "adamw_2e-5"])
+def test_rows_of_one_member_keep_the_base_if_the_others_are_blinded(optimizer_name, variances):
+    spec, base, updates = create_embedding_updates(optimizer_name, 64)
+    blinded = [blind_update(spec, update, base, variances, 1) for update in updates[1:]]
+    assert_only_shared_rows_change(spec, base, [updates[0], *blinded])
+    noise, change = (
+        (first[EMBEDDING] - second[EMBEDDING])[SHARED_ROWS]
+        for first, second in ((blinded[0].tensors, updates[1].tensors), (updates[1].tensors, base))
+    )
+    assert np.square(noise).sum() / np.square(change).sum() == pytest.approx(1.5, rel=0.15)
+
+
+@pytest.mark.parametrize("step_count", [1, 3, 100])
+@pytest.mark.parametrize("column_count", [8, 12, 64])
+def test_trained_rows_are_rarely_classified_as_decayed(column_count, step_count):
+    base = np.random.default_rng(0).standard_normal((4000, column_count), np.float32)
+    trained = train_rows(base, "adamw_2e-5", len(base), step_count, 0)
+    assert find_decayed_rows(trained, base, np.ones(len(base), bool), dot_rows).mean() <= 0.001
+
+
+def test_rows_with_one_trained_element_are_rarely_classified_as_decayed():
+    base = np.random.default_rng(0).standard_normal((4000, 16), np.float32)
+    trained = base.copy()
+    trained[:, 0] *= 0.99
+    assert find_decayed_rows(trained, base, np.ones(len(base), bool), dot_rows).mean() <= 0.001
