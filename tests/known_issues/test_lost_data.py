@@ -81,11 +81,12 @@ def test_offloaded_input_survives_the_damage_of_one_file(start_cluster, tmp_path
     federation.run_round()
     federation.operator.change_retention(keep_inputs=1)
     wait_until(lambda: receipt.upload_id not in list_stored_ids(cluster), "the offloading of the input")
-    invert_bytes(directory / "objects" / receipt.upload_id / "0")
+    invert_bytes(path := directory / "objects" / receipt.upload_id / "0")
+    damaged_content = path.read_bytes()
     cluster.restart(*cluster.nodes)  # Empties the caches.
     assert_command_fails("archive_corrupt", "", *create_arguments(cluster, "verify"))
-    count = run_archive_command(cluster, "status")["offloaded_object_count"]
-    check_promise(count == 1, "`verify` could not write the damaged file again.")
+    is_rewritten = path.exists() and path.read_bytes() != damaged_content
+    check_promise(is_rewritten, "`verify` could not write the damaged file again.")
 
 
 def test_late_update_whose_base_is_unreadable_is_rejected_or_undoes_no_round():

@@ -5,6 +5,7 @@ import shutil
 import time
 from dataclasses import replace
 
+import psutil
 import pytest
 
 from fedmerge.cluster.etcd import creation
@@ -210,3 +211,22 @@ def test_restore_that_another_overtakes_leaves_the_store_alone(start_cluster, tm
     with pytest.raises(ConflictError, match="store_not_empty"):
         asyncio.run(restore.restore_metadata(cluster.nodes["node-1"].config, None))
     assert "later" in federation.operator.get_federation().members
+
+
+def test_mark_of_a_node_that_logged_the_last_commit_late_refutes_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    federation = start_federation(cluster, tmp_path, 3)
+    coordinator = wait_until(lambda: federation.operator.get_cluster_status().coordinator, "a coordinator")
+    name = next(name for name in ("node-3", "node-2") if name != coordinator)
+    config, process = cluster.nodes[name].config, psutil.Process(cluster.nodes[name].pid)
+    earlier = wait_until(lambda: read_mark(config), "a mark")
+    process.suspend()  # Its etcd member keeps voting.
+    try:
+        federation.operator.add_member("last-member", tmp_path / "last")
+        time.sleep(4)  # The lease's renewals raise the revision meanwhile.
+    finally:
+        process.resume()
+    wait_until_logged(cluster, "last-member")
+    wait_until(lambda: (mark := read_mark(config)) and mark.position > earlier.position, "a later mark")
+    delete_commit_logs(cluster, name)  # The others keep running, and so log any later commit too.
+    assert restore_backup(cluster)["is_complete"]

@@ -44,7 +44,7 @@ class LogFollower:
     ) -> None:
         self.revision = 0
         self.is_diverged = False
-        self.last_append: tuple[Epoch, int] | None = None  # Its revision omits unwritten lease renewals.
+        self.last_append: tuple[Epoch, int] | None = None  # Of the last written record but the lease.
         self._epoch = Epoch()
         self._store = store
         self._directory = directory
@@ -136,7 +136,9 @@ class LogFollower:
         except IntegrityError as error:  # The next comparison replaces the log.
             raise UnavailableError("commit_log_unavailable", error.message) from error
         self._is_following, self._unwritten_lease, self.revision = True, {}, revision
-        self.last_append = self._epoch, revision
+        # ``revision`` depends on when this node read the change. An entry's own is the same in every log.
+        if revisions := [entry.revision for key, entry in entries.items() if entry and key != LEASE_PATH]:
+            self.last_append = self._epoch, max(revisions)
 
     def _read_index(self) -> LogContent | None:
         self._close_writer()
