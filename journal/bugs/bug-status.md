@@ -18,6 +18,7 @@
 | Bug | Test |
 | --- | --- |
 | Offloaded inputs have one copy | `tests/known_issues/test_lost_data.py::test_offloaded_input_survives_the_damage_of_one_file` |
+| Only the archive has an offloaded input's descriptor | `tests/known_issues/test_lost_data.py::test_inputs_that_nodes_have_are_available_after_the_archive_is_abandoned` |
 
 ### Recovery without proof of the latest state
 
@@ -176,6 +177,8 @@ Each file names its tests. A case that remains is among the open bugs.
 
 - [A refused `archive configure` left a wrong key, and upper-case keys were refused](archive-key-file.md)
 - [An archive segment named a model before its copy had ended](archive-names-uncopied-objects.md)
+- [Nodes deleted their replicas although the archive was lost](lost-archive-deletes-replicas.md)
+- [A read error of one archived file hid its second copy](archive-read-error-hides-second-copy.md)
 - [A late update without its base undid training](late-update-without-its-base.md)
 - [A new class took the samples of old classes that it did not resemble](new-class-takes-unrelated-samples.md)
 - [A cosine head on a frozen backbone lost up to 26 points for its confidence](cosine-rows-trade-accuracy.md)

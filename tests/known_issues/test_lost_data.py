@@ -1,11 +1,14 @@
 """Confirmed data and training that are lost, or reported as lost."""
 
+import time
+
 import numpy as np
 import pytest
 
 from fedmerge import merge_updates, verify_evidence
 from fedmerge.errors import FedmergeError
 from fedmerge.merge.api import OldBase
+from fedmerge.storage.settings import StorageSettings
 from tests.api.federation import Federation
 from tests.archive.support import (
     create_arguments,
@@ -157,3 +160,23 @@ def test_restore_does_not_count_on_the_chunks_of_a_lost_archive(start_cluster, t
     number = restore_backup(cluster, tmp_path / "backup")["federations"][0]["last_kept_version"]
     assert number == 1 or "assumes that the archive still has its chunks" in caplog.text
     check_promise(number == 1, f"The report keeps version {number}, but only version 1 has its chunks.")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="Only the archive has the descriptor.")
+def test_inputs_that_nodes_have_are_available_after_the_archive_is_abandoned(start_cluster, tmp_path):
+    cluster, directory = start_cluster(node_count=2), tmp_path / "archive"
+    federation = start_federation(cluster, tmp_path)
+    run_archive_command(cluster, "configure", directory.as_uri())
+    for _ in range(2):
+        federation.run_round()
+    run_cluster_command(cluster, "backup", "--output", tmp_path / "backup")  # Its hold keeps the replicas.
+    federation.operator.change_retention(keep_inputs=1)
+    wait_until(lambda: run_archive_command(cluster, "status")["offloaded_object_count"] == 2)
+    directory.rename(tmp_path / "lost")
+    federation.operator.change_retention(keep_inputs="all")
+    run_archive_command(cluster, "disable", "--abandon-data")
+    cluster.restart(*cluster.nodes)  # Empties the caches.
+    time.sleep(3 * StorageSettings.maintenance_interval_seconds)  # Nodes recall the objects now.
+    assert len(list_stored_ids(cluster)) == 6
+    inputs = [item.unavailable_inputs for item in federation.operator.list_versions()]
+    check_promise(not any(inputs), f"The nodes have all tensors, but unavailable_inputs is {inputs}.")

@@ -21,7 +21,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from fedmerge.archive.backend import THREAD_COUNT, Backend, DirectoryBackend
 from fedmerge.concurrency import BoundedThreadPool
-from fedmerge.errors import IntegrityError, NotFoundError, UnavailableError
+from fedmerge.errors import FedmergeError, IntegrityError, NotFoundError, UnavailableError
 from fedmerge.formats.schema import StoredRecord
 from fedmerge.metadata.batching import ReadBatcher
 from fedmerge.metadata.snapshots import Epoch
@@ -35,6 +35,7 @@ _COPY_SUFFIX = ".copy"
 _IDENTITY_NAME = "identity"
 _FORMAT_BYTE = b"\x01"
 _HEADER_BYTES = 13
+_READ_ATTEMPT_COUNT = 2  # The first error can belong to an outage that has just ended.
 _TIMEOUT_SECONDS = 300.0  # For a mount that hangs. The S3 client has shorter timeouts.
 
 
@@ -119,6 +120,28 @@ class Archive:
 
         return await self._run_call(read_and_decrypt)
 
+    async def read_file_or_detect_damage(self, name: str) -> bytes:
+        """Like ``read_file``, but raise ``IntegrityError`` for a repeated read error outside an outage.
+
+        A checksumming file system or a bad sector reports damage as an ``OSError``.
+        """
+        for _ in range(_READ_ATTEMPT_COUNT):
+            try:
+                return await self.read_file(name)
+            except UnavailableError as error:
+                if isinstance(error.__cause__, TimeoutError) or not await self._is_identity_readable():
+                    raise
+                cause = error.__cause__
+        message = f"The file {name} of the archive {self.settings.url} is unreadable: {cause}"
+        raise IntegrityError("archive_corrupt", message) from cause
+
+    async def _is_identity_readable(self) -> bool:
+        try:
+            await self.read_identity()
+        except FedmergeError:
+            return False
+        return True
+
     async def list_directory(self, name: str) -> list[str]:
         return await self._run_call(lambda: self._backend.list_directory(name))
 
@@ -126,6 +149,10 @@ class Archive:
         """It takes one request per 1,000 chunks."""
         pages = self._run_steps(lambda: self._backend.list_tree(OBJECT_DIRECTORY, is_object_id))
         return ChunkListing(frozenset([path async for page in pages for path in page]))
+
+    async def list_object_chunks(self, object_id: str) -> ChunkListing:
+        names = await self.list_directory(f"{OBJECT_DIRECTORY}/{object_id}")
+        return ChunkListing(frozenset(f"{object_id}/{name}" for name in names))
 
     async def list_object_ids(self) -> set[str]:
         return set(filter(is_object_id, await self.list_directory(OBJECT_DIRECTORY)))

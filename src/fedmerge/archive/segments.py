@@ -158,7 +158,10 @@ async def read_metadata(archive: Archive) -> tuple[Snapshot, str | None]:
 
 
 async def _read_segment(archive: Archive, segment: Segment) -> bytes:
+    """A read error of a segment's only file stays an ``UnavailableError``, so it truncates no restore."""
     try:
+        if segment.file_names[1:]:
+            return await archive.read_file_or_detect_damage(segment.name)
         return await archive.read_file(segment.name)
     except (IntegrityError, NotFoundError):
         for name in segment.file_names[1:]:

@@ -1,12 +1,14 @@
 """Reads verified chunks from the off-site archive."""
 
 import asyncio
+from collections.abc import Mapping
 from contextlib import suppress
 
 from async_lru import alru_cache
 
 from fedmerge.archive.files import Archive, format_chunk_name
 from fedmerge.archive.records import ARCHIVE_KEY, ArchiveRecord
+from fedmerge.concurrency import run_for_each
 from fedmerge.errors import (
     ConflictError,
     FedmergeError,
@@ -24,6 +26,8 @@ from fedmerge.storage.replica_file import verify_payload
 
 _PROBE_TIMEOUT_SECONDS = 5.0
 _PROBE_LIFETIME_SECONDS = 10.0
+_LISTING_TIMEOUT_SECONDS = 30.0
+_LISTING_CONCURRENCY = 16  # Below the archive's thread count, so the identity's probe has a thread.
 _FETCH_BUFFER_BYTES = 128 * 2**20
 _FETCH_QUEUE_TIMEOUT_SECONDS = 300.0
 
@@ -50,9 +54,9 @@ async def read_archived_chunk(archive: Archive, stored_object: StoredObject, ind
 async def read_chunk_file(
     archive: Archive, stored_object: StoredObject, index: int, is_copy: bool = False
 ) -> memoryview:
-    """Raise ``NotFoundError`` for a missing file, and ``IntegrityError`` for a damaged one."""
+    """Raise ``NotFoundError`` for a missing file, and ``IntegrityError`` for a damaged or unreadable one."""
     name = format_chunk_name(stored_object.object_id, index, is_copy)
-    payload = memoryview(await archive.read_file(name))
+    payload = memoryview(await archive.read_file_or_detect_damage(name))
     try:
         await asyncio.to_thread(verify_payload, payload, stored_object.chunks[index], f"The file {name}")
     except InvalidInputError as error:
@@ -91,6 +95,25 @@ class ArchiveSource:
             async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
                 return (await self._probed_archive.read_identity()).archive_id == record.archive_id
         return False
+
+    async def select_present_objects(self, chunk_counts: Mapping[str, int]) -> set[str]:
+        """Return the object ids of ``chunk_counts`` for which the archive now lists every chunk.
+
+        The first error or timeout ends the listings, and the remaining objects are omitted.
+        """
+        present_ids: set[str] = set()
+        if not chunk_counts or not await self.is_reachable() or (archive := self._probed_archive) is None:
+            return present_ids
+
+        async def list_object(object_id: str) -> None:
+            async with asyncio.timeout(_LISTING_TIMEOUT_SECONDS):
+                listing = await archive.list_object_chunks(object_id)
+            if not listing.list_absent_indices(object_id, chunk_counts[object_id]):
+                present_ids.add(object_id)
+
+        with suppress(FedmergeError, TimeoutError):
+            await run_for_each(list_object, chunk_counts, _LISTING_CONCURRENCY)
+        return present_ids
 
     async def open_archive(self, archive_id: str | None) -> tuple[Archive, ArchiveRecord]:
         entry = await self._store.get(ARCHIVE_KEY.path)

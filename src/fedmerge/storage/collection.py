@@ -9,6 +9,7 @@ from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.errors import NotFoundError
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore
+from fedmerge.storage.archived_chunks import ArchiveSource
 from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.holds import HoldExpirer, find_oldest_hold
 from fedmerge.storage.object_index import (
@@ -41,6 +42,7 @@ class GarbageCollector:
         membership: Membership,
         object_index: ObjectIndex,
         chunk_store: ChunkStore,
+        archive_source: ArchiveSource,
         list_upload_ids: ListUploadIds,
         uncommitted_lifetime_seconds: float,
     ) -> None:
@@ -48,6 +50,7 @@ class GarbageCollector:
         self._membership = membership
         self._object_index = object_index
         self._chunk_store = chunk_store
+        self._archive_source = archive_source
         self._list_upload_ids = list_upload_ids
         self._uncommitted_lifetime_seconds = uncommitted_lifetime_seconds
         self._uncommitted_since: dict[str, float] = {}
@@ -77,6 +80,8 @@ class GarbageCollector:
         """Unlike a deletion, this allows the writes that follow a recall, which changes the record.
 
         Only the configured archive replaces replicas, so those of an abandoned one are recalled instead.
+        A restored replica can be much older than the verification of the archived copy, so that copy must
+        still exist.
         """
         if not (offloaded := self._object_index.offloaded.copy()):
             return
@@ -86,22 +91,25 @@ class GarbageCollector:
             return  # A recovery can have lost a recall, after which the nodes have the only copies.
         hold_revision = await find_oldest_hold(self._store)
         stored_indices = await asyncio.to_thread(self._chunk_store.list_chunk_indices)
+        chunk_counts: dict[str, int] = {}
         for object_id in stored_indices.keys() & offloaded.keys():
-            indices, revision = stored_indices[object_id], offloaded[object_id].revision
             if archive is None or archive.archive_id != offloaded[object_id].archive_id:
                 guard = KeyUnchanged(ARCHIVE_KEY.path, archive_entry.revision if archive_entry else 0)
                 with suppress(NotFoundError):  # The operator has given up the chunks that repair cannot find.
                     await change_object(
                         self._store, object_id, [guard], is_offloaded=False, is_declared_lost=True
                     )
-            elif revision < hold_revision:
-                self._chunk_store.start_release(object_id, indices)
-                try:
-                    entry = await self._store.get_confirmed(OBJECT_PREFIX + object_id)
-                    if entry and entry.revision == revision:
-                        await asyncio.to_thread(self._chunk_store.finish_release, object_id, indices)
-                finally:
-                    self._chunk_store.cancel_release(object_id, indices)
+            elif offloaded[object_id].revision < hold_revision:
+                chunk_counts[object_id] = offloaded[object_id].chunk_count
+        for object_id in await self._archive_source.select_present_objects(chunk_counts):
+            indices = stored_indices[object_id]
+            self._chunk_store.start_release(object_id, indices)
+            try:
+                entry = await self._store.get_confirmed(OBJECT_PREFIX + object_id)
+                if entry and entry.revision == offloaded[object_id].revision:
+                    await asyncio.to_thread(self._chunk_store.finish_release, object_id, indices)
+            finally:
+                self._chunk_store.cancel_release(object_id, indices)
 
     async def _delete_orphans(self) -> bool:
         """Return whether the disk has no orphan left.

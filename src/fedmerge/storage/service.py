@@ -107,6 +107,7 @@ class StorageService:
             membership,
             self._object_index,
             self._chunk_store,
+            self.archive_source,
             list_upload_ids,
             settings.uncommitted_lifetime_seconds,
         )

@@ -7,7 +7,7 @@ from itertools import takewhile
 from fedmerge.archive import segments
 from fedmerge.archive.files import Archive
 from fedmerge.archive.records import ARCHIVE_KEY, PROGRESS_KEY, ArchiveRecord, read_archive_record
-from fedmerge.errors import IntegrityError, NotFoundError
+from fedmerge.errors import IntegrityError, NotFoundError, UnavailableError
 from fedmerge.node.archive.transfer_window import TransferWindow
 from fedmerge.node.context import NodeContext
 from fedmerge.protocol.archive_messages import ArchiveVerification
@@ -69,7 +69,8 @@ async def _verify_metadata(node: NodeContext, archive: Archive, record: ArchiveR
             for name in snapshot.file_names:
                 with suppress(NotFoundError):  # The archiver notices that itself.
                     await archive.read_file(name)
-    except (IntegrityError, NotFoundError) as error:
+    except (IntegrityError, NotFoundError, UnavailableError) as error:
+        await archive.read_identity()  # Raises during an outage, which is not damage.
         problem = error.message
     if problem:
         await node.repository.run_transaction(restart_archiver)
