@@ -126,8 +126,8 @@
 | --- | --- |
 | Uploads over a lossy link are slow | No test. It is a time, which only a benchmark measures. |
 | A coordinator with a slow link is replaced late | No test. It is a time, which only a benchmark measures. |
-| An overloaded coordinator loses its lease | No test. It needs a full-size round. |
-| Slow voters stall a sealed round | `tests/known_issues/test_slow_nodes.py::test_voter_with_a_stalled_disk_is_replaced_by_a_healthy_spare` covers the missing replacement. The stall was seen once. |
+| An overloaded coordinator loses its lease, or resigns as if its link were slow | No test. It needs a full-size round. |
+| Slow voters stall a sealed round | `tests/known_issues/test_slow_nodes.py::test_voter_with_a_stalled_disk_is_replaced_by_a_healthy_spare` covers the missing replacement. The stall was seen in [two](../design/faults-at-the-limits.md) runs at full size. |
 | Concurrent operator commands starve | `tests/known_issues/test_slow_nodes.py::test_operator_command_commits_while_another_node_runs_unrelated_commands` |
 | A media error under a result file kills the node | `tests/known_issues/test_slow_nodes.py::test_unreadable_page_of_a_result_file_does_not_kill_the_process` |
 | Unchanged unstocked rows defeat the relay | `tests/known_issues/test_slow_nodes.py::test_unchanged_unstocked_rows_make_no_task_read_both_the_weights_and_the_statistics` |
@@ -168,6 +168,7 @@
 | A round that covers under 80% of the learned classes takes a shorter [step](../../docs/internals/merge-method.md#the-step), so the federation learns more slowly, and hardly at all from a few classes. | The step protects the other classes. |
 | With few images per class, the [confidence](../../docs/reference/accuracy.md#known-weaknesses) is poorly calibrated, and it accepts most new look-alike products. The federation stays below pooled training. | These are accuracy targets, which the benchmarks measure. |
 | The [objective](../../docs/internals/merge-method.md#the-classifier) does not notice a classifier whose estimated error is up to 10 or 15 points above the plain mean's, or 33 in a round with a new class. It has missed a real loss of 41 points. | Without the tolerance, the guard would leave new classes unlearned. |
+| Without a GPU, a member's reference passes of a fully trained ViT-B take several minutes. | That is their arithmetic on a CPU. |
 | A full-size round [misses](../../docs/reference/performance.md) its targets for time and memory. | These are speed targets, which the benchmarks measure. |
 | GPUs, ARM, the Dockerfile and the accuracy with over 32,768 classes are untested, as is the [test of a reference file](untested-reference-without-base.md) without a base on few samples of look-alike classes. Versions of algorithms 1 to 3 cannot score another model. | No fault is known in the former, and released algorithms are frozen. |
 
@@ -693,6 +694,7 @@ The commit log replaced the records behind the two bugs of restores.
 
 | Bug | Test |
 | --- | --- |
+| [Refuted: a lost version's input is no copy when it is sent again](refuted-resend-taken-for-a-copy.md) | None |
 | [Three delays on degraded peer links break no promise](delays-on-degraded-peer-links.md) | None |
 | [An update that was saved during an outage keeps its base](update-saved-during-an-outage.md) | `tests/torch/test_member.py::test_update_that_was_saved_during_an_outage_is_rebased_by_the_cluster` |
 

@@ -47,5 +47,5 @@ The held-out accuracy rose from 94.2% to 95.1%.
 - **Slow voters stay voters.** In round 3, etcd had no leader for about 25 s while the dead voter was replaced, and single reads took 8 to 20 s. Ten healthy
   nodes were not voters. The merge took 179 and 186 s, against 78 to 132 s in rounds 1 and 2.
 - **Two coordinators resigned for a slow link that no fault had caused**, both in round 3. One was storing a model of 950 MB.
-- **A node of 16 GB had 84 MB left** in round 4, after its full disk had made it keep results in memory. No process was killed.
+- **A node of 16 GB had 84 MB left** in round 4, after its full disk had made it keep results in memory. No process was killed. That is [partly fixed](../bugs/full-disk-merge-memory.md).
 - The disks had as little as 131 MB free. Writes moved to other nodes, and no upload failed.
