@@ -278,6 +278,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [Stores got an unreviewed classifier as approved](unreviewed-refit-served-as-approved.md)
 - [A published `weight_norm` head did not have the manifest's objective](weight-norm-objective.md)
 - [The objective held the merge's own output](circular-objective.md)
+- [The guard published a plain mean that erased the classes without samples](guard-erases-absent-classes.md)
 - [Adapters that peft had widened were refused after the training](widened-adapters-lose-round.md)
 
 ## Known bugs of e9feae8

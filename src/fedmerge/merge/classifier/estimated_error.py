@@ -39,6 +39,8 @@ _MEASURED_TOLERANCE, _PROBE_TOLERANCE = 0.1, 0.15
 """The estimate does not resolve a smaller difference between two heads, on either kind of class."""
 _NEW_CLASS_TOLERANCE = 1 / 3
 """Replaces the latter beside a new class, whose row can take the probes of classes that it does not harm."""
+_UNKNOWN_LOSS = 0.5
+"""The plain mean's assumed loss on a learned class whose probe the base does not recognise."""
 _CLASS_COUNT = 128
 """The number of measured classes, and of classes without samples."""
 _SAMPLE_COUNT = 1024
@@ -77,14 +79,17 @@ class ErrorEstimator(NamedTuple):
         selected = np.concatenate([rivals, probes])
         sample, weights = ClassMeans(counts[selected], means[selected]), np.zeros(selected.size)
         weights[: rivals.size] = np.isin(rivals, labels) * subset.count_classes(measured) / (labels.size or 1)
-        tolerance = _PROBE_TOLERANCE
+        tolerance, unknown_weight = _PROBE_TOLERANCE, 0.0
         if rows and probes.size:
             statistics = pooled._replace(means=pooled.means._replace(groups=[sample], ages=[0]))
             base = _read_base_head(inputs, rows, selected)
-            is_known, is_new = _add_probes(inputs, statistics, base, subset.classes[selected], parameters)
+            is_known, is_learned = _add_probes(inputs, statistics, base, subset.classes[selected], parameters)
+            is_new = ~is_learned[: rivals.size]
             # A base that fails on the learned classes with samples describes the others poorly too.
             accuracy = 1.0 if is_new.all() else float(np.fmin(estimate_base_accuracy(inputs), 1))
-            weights[is_known] = accuracy * accuracy * subset.count_classes(absent) / probes.size
+            probe_weight = accuracy * accuracy * subset.count_classes(absent) / probes.size
+            weights[is_known] = probe_weight
+            unknown_weight = probe_weight * int((is_learned & ~is_known)[rivals.size :].sum())
             tolerance = _NEW_CLASS_TOLERANCE if is_new.any() else tolerance
         root, center = (
             (move.root, move.center) if move else (pooled.means.whitening.root, pooled.means.center)
@@ -93,6 +98,7 @@ class ErrorEstimator(NamedTuple):
         if move:
             fractions = (move.shifts.counts[selected] / (move.shifts.counts[selected] + 1)).astype(np.float32)
             features += fractions[:, None] * move.shifts.means[selected]
+        unknown_loss = _UNKNOWN_LOSS * unknown_weight / (unknown_weight + sum_floats(weights) or 1)
         weights /= sum_floats(weights) or 1
         probe_share = sum_floats(weights[rivals.size :])
         return cls(
@@ -101,7 +107,7 @@ class ErrorEstimator(NamedTuple):
             weights,
             (move or pooled.means).whitening.root,
             np.array(read_bias_scales(inputs)[1]),
-            np.array(_MEASURED_TOLERANCE + probe_share * (tolerance - _MEASURED_TOLERANCE)),
+            np.array(_MEASURED_TOLERANCE + probe_share * (tolerance - _MEASURED_TOLERANCE) + unknown_loss),
         )
 
     def with_baseline(self, mean_rows: Array) -> Self:
@@ -143,7 +149,7 @@ def _add_probes(
 ) -> tuple[Array, Array]:
     """Write the whitened probes into the means of ``pooled``.
 
-    Return a mask of those that ``base`` recognises, and one of the measured classes that it has not learned.
+    Return a mask of those that ``base`` recognises, and one of all the classes that it has learned.
     """
     (counts, means), whitening = pooled.means.groups[0], pooled.means.whitening
     weight, bias = compute_effective_rows(inputs, base[0]), base[1]
@@ -157,9 +163,8 @@ def _add_probes(
         parameters,
     )
     is_known, learned = is_learned & (counts == 0), np.flatnonzero(is_learned)
-    is_new = ~is_learned[counts > 0]
     if not is_known.any():
-        return is_known, is_new
+        return is_known, is_learned
     offsets = multiply_matrices(means[counts > 0], whitening.root)
     deviation = math.sqrt(dot_all(offsets, offsets) / max(len(offsets) - 1, 1))
     mean_row = (sum_rows(weight[learned]) / learned.size).astype(np.float32)
@@ -167,7 +172,7 @@ def _add_probes(
     means[is_known] = whitening.whiten_features(offsets)
     logits = multiply_matrices(offsets + pooled.means.center, weight[learned].T) + bias[learned]
     is_known[is_known] = learned[logits.argmax(axis=1)] == np.flatnonzero(is_known)
-    return is_known, is_new
+    return is_known, is_learned
 
 
 class ScoredClassifier:
