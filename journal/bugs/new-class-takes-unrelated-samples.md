@@ -39,4 +39,7 @@ The least limit for a cosine head, 65%, was added after a first look at these se
 | A bias that maximises the recall less the rivals' simulated losses | On pretrained features, the summed losses fell by at most a fifth, because the decoded means are too far apart. True means removed over two thirds. |
 | The rivals' recall, simulated from the calibrated logits, as the limit | It is near 0 where ReLU rows differ only in inactive units: new classes had 44%. |
 
+An independent test found that small catalogs are still affected. With 3 or 5 old classes and as many unrelated new ones, the worst old class of three selected seeds
+keeps 3%, 16% and 10%, against 38%, 25% and 38% before this fix. The cause was not traced.
+
 **Tests.** `tests/known_issues/test_catalog_changes.py::test_round_of_new_classes_costs_no_old_class_half_of_its_samples` and `tests/merge/classifier/test_new_classes.py`.

@@ -1,11 +1,18 @@
 """Rounds that add or retire classes."""
 
-import torch
+from functools import partial
 
+import pytest
+import torch
+from torch import nn
+
+from benchmarks import class_coverage
 from benchmarks.class_coverage import CoverageFederation, select_classes, train_base
+from benchmarks.heads.models import CosineHead
 from fedmerge import merge_updates
 from fedmerge.torch import load_model
-from tests.known_issues.support import check_promise
+from tests.known_issues.support import PromiseViolationError, check_promise
+from tests.support.pretrained_federation import FEATURE_COUNT, PretrainedFederation
 from tests.torch.test_cosine_head import CATALOG, SeparatedClasses
 
 
@@ -21,8 +28,52 @@ def test_round_of_new_classes_costs_no_old_class_half_of_its_samples():
     check_promise(loss <= 50, f"An old class lost {loss:.0f} points.")
 
 
+def create_small_catalog_task(task):
+    centers = torch.randn(class_coverage.CLASS_COUNT, 32)
+    backbone = nn.Sequential(nn.Linear(32, 128), nn.ReLU(), nn.Linear(128, 64), nn.ReLU())
+    return backbone, 64, lambda labels: centers[labels] + 0.7 * torch.randn(len(labels), 32)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="No sample shows the boundary to the old classes."
+)
+def test_new_classes_cost_no_unrelated_class_of_a_small_catalog_half_of_its_samples(monkeypatch):
+    torch.set_num_threads(1)
+    monkeypatch.setattr(class_coverage, "CLASS_COUNT", 6)
+    monkeypatch.setattr(class_coverage, "create_task", create_small_catalog_task)
+    (old_classes, new_classes), losses = torch.arange(6).split(3), []
+    for seed in (0, 6):
+        federation = CoverageFederation("small", "linear", seed)
+        train_base(federation, old_classes, is_pretrained=False)
+        before = federation.measure_classes(federation.start.model)
+        federation.run_round(new_classes)
+        losses.append((before - federation.measure_classes(federation.start.model))[old_classes].max().item())
+    check_promise(max(losses) <= 50, f"An old class lost {max(losses):.0f} points.")
+
+
+def test_retired_class_takes_no_samples_of_an_absent_class_with_centered_features():
+    torch.set_num_threads(1)
+    create_head = partial(CosineHead, FEATURE_COUNT, scale=16.0)
+    federation = PretrainedFederation(0, 6, nn.BatchNorm1d(FEATURE_COUNT), create_head, noise=1.5)
+    federation.model[-1].requires_grad_(False)
+    federation.spec = federation.spec.replace_retired_classes(federation.class_names[:1])
+    federation.run_round(range(2, 6))
+    share = (federation.predict_classes(range(1, 6)) == 0).float().mean(dim=1).max().item()
+    check_promise(share <= 0.02, f"The retired class takes {share:.0%} of an active class's samples.")
+
+
 def test_frozen_cosine_head_predicts_no_retired_class():
-    task = SeparatedClasses(0)
+    check_frozen_head_after_retirement(SeparatedClasses(0))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="A cosine head normalises the retired row, a mean."
+)
+def test_frozen_cosine_head_on_signed_features_predicts_no_retired_class():
+    check_frozen_head_after_retirement(SeparatedClasses(0, activation_type=nn.Identity))
+
+
+def check_frozen_head_after_retirement(task):
     base, _ = task.run_round(task.spec)
     spec = task.spec.replace_retired_classes(CATALOG[:4])
     task.model[2].requires_grad_(False)

@@ -65,9 +65,9 @@ def test_first_version_beats_the_mean_member_and_the_second_every_member(create_
 class SeparatedClasses:
     """There are fewer classes than features, and the head's scale is too small for their confidence."""
 
-    def __init__(self, seed, dead_unit_count=0):
+    def __init__(self, seed, dead_unit_count=0, activation_type=nn.ReLU):
         torch.manual_seed(seed)
-        self.model = nn.Sequential(nn.Linear(24, 128), nn.ReLU(), CosineHead(128, len(CATALOG), 10.0))
+        self.model = nn.Sequential(nn.Linear(24, 128), activation_type(), CosineHead(128, len(CATALOG), 10.0))
         self.model[0].bias.data[:dead_unit_count] = -100
         self._centers = torch.randn(len(CATALOG), 24)
         self.spec = derive_spec(self.model, self._centers, class_names=CATALOG)

@@ -1,6 +1,6 @@
 """Rounds whose samples cover a part of the learned classes, or only new ones."""
 
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 import pytest
@@ -16,6 +16,7 @@ from benchmarks.class_coverage import (
     train_base,
 )
 from fedmerge import merge_updates
+from tests.support.pretrained_federation import FEATURE_COUNT, PretrainedFederation
 
 SEEDS = (100, 101, 102)
 MAX_LOSS, MIN_NEW_CLASS_ACCURACY = 5, 60
@@ -96,6 +97,24 @@ def test_full_steps_of_a_trained_backbone_keep_well_separated_absent_classes(hea
     present, absent = np.split(np.mean(accuracies, axis=0), [14])
     assert absent.mean() > 88
     assert present.mean() > 98
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only unit rows gain the unused margin.")
+def test_trained_backbone_keeps_well_separated_absent_classes_of_a_linear_head(monkeypatch):
+    monkeypatch.setattr(class_coverage, "CLASS_COUNT", 16)
+    monkeypatch.setattr(class_coverage, "create_task", create_separated_task)
+    federation = CoverageFederation("separated", "linear", seed=201)
+    for class_count in (16, 14, 14, 14):
+        federation.run_round(torch.arange(class_count))
+    assert federation.measure_classes(federation.start.model)[14:].min() > 88
+
+
+def test_absent_classes_of_a_linear_head_take_no_growing_share_of_the_trained_classes():
+    federation = PretrainedFederation(0, 20, nn.ReLU(), partial(nn.Linear, FEATURE_COUNT, bias=False))
+    for _ in range(7):
+        federation.run_round(range(16))
+    assert (federation.predict_classes(range(16)) >= 16).float().mean() < 0.01
+    assert (federation.predict_classes(range(16, 20)) >= 16).float().mean() > 0.9
 
 
 def test_round_without_a_quarter_of_the_classes_moves_the_backbone_as_far_as_algorithm_4():

@@ -404,7 +404,8 @@ def create_anchors(
     )
     row_map = RowMap(mean_row, change, classes.center, move.center)
     # Unfamiliar images lie apart from the other samples of their classes, so they show no unused margin.
-    uses_margin = inputs.has_trained_backbone and not inputs.has_unfamiliar_input
+    # In a linear head, the shifts of successive rounds accumulate and displace the measured classes.
+    uses_margin = spec.has_unit_rows and inputs.has_trained_backbone and not inputs.has_unfamiliar_input
     fraction = parameters.absent_margin_fraction * inputs.step * uses_margin
     return anchor, replace(
         anchor, read_base=lambda: row_map.map_head(read_base(), has_free_bias), margin_fraction=fraction

@@ -54,7 +54,7 @@ class ClassifierParameters:
     max_reliable_share: float = 0.1
     absent_margin_fraction: float = 0.5
     margin_share: float = 0.08
-    """At the step 1 of a trained backbone, classes without samples gain the first fraction of the shift at
+    """At the step 1 of a trained backbone, unit rows without samples gain the first fraction of the shift at
     which they would take the second fraction of their share of the catalog, or 1% of the samples."""
     row_map_damping: float = 0.03
     rival_count: int = 8

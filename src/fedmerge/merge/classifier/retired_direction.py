@@ -2,6 +2,7 @@
 
 The head normalises each row, so the mean of the active rows has a logit outside their range. A fitted head
 turns that mean away from the features. A frozen one cannot, so the row is the negated mean of the features.
+That requires non-negative features: with centred ones, it points at the classes that the round lacks.
 """
 
 from functools import partial
@@ -16,16 +17,19 @@ from fedmerge.merge.averaging.class_statistics import (
     read_feature_mean,
 )
 from fedmerge.merge.graph import BASE_INDEX, Arrays, MergePlan, Task, TaskContext, TaskGraph, TensorReference
-from fedmerge.merge.kernels.floats import sum_rows
+from fedmerge.merge.kernels.floats import dot_all, sum_rows
 from fedmerge.merge.preparation import read_accepted_inputs
 from fedmerge.merge.rules import MergeRules
 
 _COMPARED_ROW_COUNT = 16
+_MAX_NEGATIVE_FRACTION = 0.01
+"""Of the feature mean's squared norm, in its negative components. Centred features have about 0.5."""
 
 
 def build_direction_tasks(plan: MergePlan, graph: TaskGraph, rules: MergeRules) -> list[Task]:
     """Return a task whose result has that row (D,) under the weight's name, and is empty unless it is frozen.
 
+    The result is also empty if the mean of the features has significant negative components.
     Return no task if ``plan`` has no retired class, another head, no base or no class statistics.
     """
     spec = plan.spec
@@ -59,6 +63,9 @@ def _compute_direction(
         for i in sorted({read.input_index for read in list_classifier_reads(inputs.plan, layer)})
     ]
     if not (terms and (center := sum_rows(np.array(terms)).astype(np.float32)).any()):
+        return {}
+    negative_part = np.minimum(center, 0)
+    if dot_all(negative_part, negative_part) > _MAX_NEGATIVE_FRACTION * dot_all(center, center):
         return {}
     norm = np.median(compute_row_norms(rows[classes].astype(np.float32)))
     return {name: normalize_rows(-center[None], norm)[0]}
