@@ -5,9 +5,9 @@
 
 | State | Count |
 | --- | --- |
-| Open, with a strict `xfail` test | 54 |
-| Open, without a test | 14 |
-| Limits | 26 |
+| Open, with a strict `xfail` test | 59 |
+| Open, without a test | 10 |
+| Limits | 33 |
 
 ## Open bugs
 
@@ -179,6 +179,26 @@
 
 Each file names its tests. A case that remains is among the open bugs.
 
+- [Abandoning the archive deleted the last replicas](abandoned-archive-deletes-replicas.md)
+- [Each catalog change in a round added a whole catalog to the merge](catalog-changes-multiply-merge-memory.md)
+- [One federation's error stopped the cleanup of the others](cleanup-error-stops-other-federations.md)
+- [A copy of a merged update entered the next merge](copy-enters-a-later-merge.md)
+- [The dashboard omitted or misstated five things](dashboard-differs-from-commands.md)
+- [An update stayed refused after its copy had ceased to count](duplicate-rejection-is-permanent.md)
+- [A tombstone in a history page evaded a backup's hold](history-page-evades-hold.md)
+- [A restore revived an expired operator](late-log-ignores-shortened-lifetime.md)
+- [A restore was complete although another node's mark proved a later state](later-mark-is-ignored.md)
+- [nginx did not start while one node's name did not resolve](nginx-needs-every-name.md)
+- [One admin could end the archive](one-admin-replaces-archive.md)
+- [A pending upload brought a rejected training back](pending-upload-of-rejected-training.md)
+- [A restore invalidated the checkpoints of a round that continued](renumbered-base-invalidates-checkpoint.md)
+- [The documented restore did not undo an upgrade](return-to-earlier-release-undocumented.md)
+- [A slow takeover repeated a finished merge](slow-takeover-repeats-the-merge.md)
+- [A member on a slow link never received the refusal of a chunk](slow-upload-misses-its-refusal.md)
+- [A node's tasks and caches could exceed its memory](task-budget-omits-caches.md)
+- [A chunk that the archive served was reported as unavailable](unstored-archived-chunk-called-missing.md)
+- [A rolling upgrade from 5d6e97d3 mixed two task graphs of algorithm 4](upgrade-mixes-task-graphs.md)
+- [A restore that had waited for a node reloaded a serving cluster](waiting-restore-reloads-a-live-store.md)
 - [A refused `archive configure` left a wrong key, and upper-case keys were refused](archive-key-file.md)
 - [An archive segment named a model before its copy had ended](archive-names-uncopied-objects.md)
 - [Nodes deleted their replicas although the archive was lost](lost-archive-deletes-replicas.md)
