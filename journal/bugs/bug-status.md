@@ -5,8 +5,8 @@
 
 | State | Count |
 | --- | --- |
-| Open, with a strict `xfail` test | 59 |
-| Open, without a test | 18 |
+| Open, with a strict `xfail` test | 66 |
+| Open, without a test | 11 |
 | Limits | 33 |
 
 ## Open bugs
@@ -19,8 +19,8 @@
 | --- | --- |
 | Offloaded inputs have one copy | `tests/known_issues/test_lost_data.py::test_offloaded_input_survives_the_damage_of_one_file` |
 | Only the archive has an offloaded input's descriptor | `tests/known_issues/test_lost_data.py::test_inputs_that_nodes_have_are_available_after_the_archive_is_abandoned` |
-| [A damaged archive file releases intact replicas](finds-at-47b5d140.md) | No test. The file has its reproduction. |
-| [Throttling is reported as damage](finds-at-47b5d140.md) | No test. The file has its reproduction. |
+| [A damaged archive file releases intact replicas](finds-at-47b5d140.md) | `tests/known_issues/test_archive_reads.py::test_nodes_keep_the_replicas_of_a_truncated_archive_file` |
+| [Throttling is reported as damage](finds-at-47b5d140.md) | `tests/known_issues/test_archive_reads.py::test_throttled_read_is_no_damage` |
 
 ### Recovery without proof of the latest state
 
@@ -29,7 +29,7 @@
 | Outdated images of whole machines look current | `tests/recovery/test_diverged_sources.py::test_logs_from_outdated_images_of_whole_machines_prove_nothing` |
 | A restore counts on an archive that it cannot read | `tests/known_issues/test_lost_data.py::test_restore_does_not_count_on_the_chunks_of_a_lost_archive` |
 | A restore waits only two minutes for a voter | `tests/recovery/test_diverged_sources.py::test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored` |
-| [An unreadable segment hides a later archive](finds-at-47b5d140.md) | No test. The file has its reproduction. |
+| [An unreadable segment hides a later archive](finds-at-47b5d140.md) | `tests/known_issues/test_archive_reads.py::test_later_segments_refute_a_state_also_if_they_are_unreadable` |
 | [An unconfirmed commit refutes complete logs](finds-at-47b5d140.md) | No test. The file has its reproduction. |
 
 ### Faults that the objective does not show
@@ -92,7 +92,7 @@
 | An earlier SDK blinds decayed rows | `tests/known_issues/test_privacy.py::test_decayed_rows_that_an_earlier_sdk_blinded_do_not_reveal_the_only_change` |
 | Blinded repetitions exceed the bound | `tests/known_issues/test_privacy.py::test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bound` |
 | The noise of rare classes can be averaged away | `tests/known_issues/test_privacy.py::test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory` |
-| [Weight decay in bfloat16 counts as a change](finds-at-47b5d140.md) | No test. The file has its reproduction. |
+| [Weight decay in bfloat16 counts as a change](finds-at-47b5d140.md) | `tests/merge/test_decayed_rows.py::test_rows_of_one_member_keep_the_base_under_an_l2_penalty_in_bfloat16` |
 
 ### Mistakes that resemble valid input
 
@@ -121,9 +121,9 @@
 | A script's own `state_dict` has the catalog's rows | `tests/integrations/test_row_order.py::test_state_dictionary_of_a_member_with_a_part_of_the_catalog_follows_its_labels` |
 | [An early or unrecorded checkpoint is overwritten silently](checkpoint-overwritten-by-start-round.md) | No test. |
 | [A rejection that SDK 0.4.0 has handled leaves no record](rejected-training-of-earlier-release.md) | No test. It needs that release. |
-| [A few reordered labels are permuted](finds-at-47b5d140.md) | No test. The file has its reproduction. |
-| [`score_models` skips published adapters](finds-at-47b5d140.md) | No test. The file has its reproduction. |
-| [Exports into a copy of a killed export fail](finds-at-47b5d140.md) | No test. The file has its reproduction. |
+| [A few reordered labels are permuted](finds-at-47b5d140.md) | `tests/torch/test_own_weights.py::test_two_swapped_labels_of_many_keep_their_predictions` |
+| [`score_models` skips published adapters](finds-at-47b5d140.md) | `tests/torch/test_peft_exports.py::test_merged_model_scores_like_its_own_published_weights` |
+| [Exports into a copy of a killed export fail](finds-at-47b5d140.md) | `tests/client/test_file_switch.py::test_export_replaces_a_copy_of_a_killed_export` |
 
 ### Resources that no limit counts
 

@@ -1,6 +1,6 @@
 # Eight open finds at 47b5d140
 
-**Found by** two independent tests of the last fixes. Each repeated on a real cluster, and passed without its trigger. None is fixed, and none has a test yet.
+**Found by** two independent tests of the last fixes. Each repeated on a real cluster, and passed without its trigger. None is fixed. [bug-status.md](bug-status.md) names the `xfail` tests of all but the second.
 
 | Find | Reproduction | Cause |
 | --- | --- | --- |

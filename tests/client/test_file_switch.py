@@ -141,3 +141,12 @@ def test_target_of_a_link_outlasts_the_replacement_of_the_link(directory, monkey
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The export deletes the links' targets.")
 def test_open_that_is_preempted_until_the_export_ends_resolves_its_link(directory, monkeypatch):
     assert all(path.exists() for path in collect_link_targets(directory, monkeypatch))
+
+
+@pytest.mark.xfail(strict=True, raises=IsADirectoryError, reason="The copy makes `current` a directory.")
+def test_export_replaces_a_copy_of_a_killed_export(directory, tmp_path_factory, monkeypatch):
+    for snapshot in collect_snapshots(directory, 3, tmp_path_factory, monkeypatch):
+        copied_directory = tmp_path_factory.mktemp("copy")
+        shutil.copytree(snapshot, copied_directory, dirs_exist_ok=True)
+        write_export(copied_directory, 4)
+        assert read_complete_version(copied_directory) == 4

@@ -105,3 +105,23 @@ def test_rows_with_one_trained_element_are_rarely_classified_as_decayed():
     trained = base.copy()
     trained[:, 0] *= 0.99
     assert find_decayed_rows(trained, base, np.ones(len(base), bool), dot_rows).mean() <= 0.001
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rounding in bfloat16 hides the decay.")
+def test_rows_of_one_member_keep_the_base_under_an_l2_penalty_in_bfloat16():
+    def create_update(seed):
+        weight = nn.Parameter(model[0].weight.detach().clone())
+        optimizer = torch.optim.Adam([weight], lr=1e-3, weight_decay=1e-4)
+        weight.grad, generator = torch.zeros_like(weight), torch.Generator().manual_seed(seed)
+        for _ in range(80):
+            weight.grad[: (SHARED_ROWS if seed else PRIVATE_ROWS).stop].normal_(generator=generator)
+            optimizer.step()
+        embedding = weight.detach().float().numpy().astype(base[EMBEDDING].dtype)
+        fisher = {name: np.ones(array.shape, np.float32) for name, array in base.items()}
+        return Update.from_arrays(base | {EMBEDDING: embedding}, fisher, 100)
+
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Embedding(96, 64), nn.Linear(64, 4)).bfloat16()
+    spec, base = derive_spec(model, torch.arange(2)), copy_model_arrays(model)
+    result = merge_updates(spec, list(map(create_update, range(4))), base_model=base, thread_count=1)
+    assert not (result.tensors[EMBEDDING] != base[EMBEDDING])[PRIVATE_ROWS].any()

@@ -87,3 +87,16 @@ def test_peft_model_with_its_own_class_count_uploads_the_catalog(create_federati
     train_member(member := start_member(config, create_lora_model(row_count), PERMUTED_NAMES[:3]))
     member.finish_round()
     assert read_update(member).class_names == tuple(CLASS_NAMES)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Under 10 samples show the row order.")
+def test_two_swapped_labels_of_many_keep_their_predictions(create_federation):
+    names, inputs = [f"product-{index}" for index in range(200)], torch.eye(200)
+    model = torch.nn.Sequential(torch.nn.Linear(200, 200), torch.nn.ReLU(), torch.nn.Linear(200, 200))
+    spec = fedmerge.torch.derive_spec(model, inputs, class_names=names)
+    config = create_federation(4, spec=spec, importance="kronecker").config_paths["member-00"]
+    for layer in model[::2]:
+        layer.load_state_dict({"weight": torch.linspace(2, 4, 200).diag(), "bias": torch.zeros(200)})
+    batches, label_names = [(inputs, torch.arange(200))], [names[1], names[0], *names[2:]]
+    (member := fedmerge.torch.Member(config, model, batches, class_names=label_names)).start_round()
+    assert model(inputs)[:, member.label_rows].argmax(dim=1).tolist() == list(range(200))

@@ -91,3 +91,14 @@ def test_unmerged_weights_load_into_a_merged_model_with_other_base_weights(tmp_p
     (model := create_lora_model()).merge_adapter()
     fedmerge.torch.load_model(model, tmp_path / "model")
     torch.testing.assert_close(model(CENTERS), published_model(CENTERS))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The scoring does not unmerge the adapters.")
+def test_merged_model_scores_like_its_own_published_weights(tmp_path):
+    torch.manual_seed(0)
+    fedmerge.torch.save_model(model := create_lora_model(), tmp_path / "model")
+    inputs = 3 * torch.randn(500, CENTERS.shape[1])
+    batches = [(inputs, model(inputs).argmax(dim=1))]
+    expected = fedmerge.torch.score_models(model, tmp_path / "model", batches)
+    model.merge_adapter()
+    assert fedmerge.torch.score_models(model, tmp_path / "model", batches) == expected
