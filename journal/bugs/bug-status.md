@@ -87,12 +87,12 @@
 | The noise of running statistics is limited | `tests/known_issues/test_privacy.py::test_repeated_merge_hides_running_means_that_differ_by_a_standard_deviation` |
 | Changes are not counted per column | `tests/known_issues/test_privacy.py::test_columns_that_one_member_changed_are_not_published` |
 | Weight decay counts as a change in a vector | `tests/known_issues/test_privacy.py::test_weight_decay_of_the_others_does_not_reveal_the_only_change_of_a_vector_element` |
-| [Weight decay counts as a change before a BatchNorm and in a late update](weight-decay-counts-as-change.md) | No test. |
+| [Weight decay counts as a change before a BatchNorm and in a late update](weight-decay-counts-as-change.md) | `tests/known_issues/test_privacy.py::test_weight_decay_before_a_batch_norm_does_not_reveal_the_only_change_of_a_row`<br>`tests/known_issues/test_privacy.py::test_weight_decay_of_late_inputs_does_not_reveal_the_only_change_of_a_row` |
 | Weight decay counts as a change in a narrow row | `tests/known_issues/test_privacy.py::test_weight_decay_of_the_others_does_not_reveal_the_only_change_of_a_narrow_row` |
 | An earlier SDK blinds decayed rows | `tests/known_issues/test_privacy.py::test_decayed_rows_that_an_earlier_sdk_blinded_do_not_reveal_the_only_change` |
 | Blinded repetitions exceed the bound | `tests/known_issues/test_privacy.py::test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bound` |
 | The noise of rare classes can be averaged away | `tests/known_issues/test_privacy.py::test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory` |
-| [Weight decay in bfloat16 counts as a change](finds-at-47b5d140.md) | `tests/merge/test_decayed_rows.py::test_rows_of_one_member_keep_the_base_under_an_l2_penalty_in_bfloat16` |
+| [An L2 penalty that overshoots 0 counts as a change](16-bit-decay-counts-as-change.md) | `tests/known_issues/test_privacy.py::test_l2_penalty_that_overshoots_zero_does_not_reveal_the_only_change_of_a_row` |
 
 ### Mistakes that resemble valid input
 
@@ -241,6 +241,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A checkpoint that was loaded before `start_round` was overwritten silently](checkpoint-overwritten-by-start-round.md)
 - [Weight decay counted as a change of a row](weight-decay-counts-as-change.md)
 - [Rounding errors and blinding noise made a decayed row count as changed](decayed-rows-count-as-trained.md)
+- [Weight decay of 16-bit parameters counted as a change](16-bit-decay-counts-as-change.md)
 - [Rounding left a sparse change visible](rounding-keeps-sparse-change.md)
 - [A restart undid `set-zones --clear`](cleared-zones-return.md)
 - [Reading the configuration during a round stopped the next one](configuration-read-during-a-round.md)

@@ -15,10 +15,17 @@ from fedmerge.client.blinding import (
 )
 from fedmerge.formats.model_file import ModelArrays
 from fedmerge.formats.update_schema import CLASS_STATISTIC_KEYS
+from fedmerge.merge.api import OldBase
 from fedmerge.torch.model.state import copy_model_arrays
 from tests.end_to_end.test_differencing import History
 from tests.known_issues.support import PromiseViolationError, check_promise
-from tests.merge.test_decayed_rows import EMBEDDING, PRIVATE_ROWS, create_embedding_updates
+from tests.merge.test_decayed_rows import (
+    EMBEDDING,
+    PRIVATE_ROWS,
+    SHARED_ROWS,
+    create_embedding_updates,
+    train_rows,
+)
 from tests.merge.test_rare_changes import list_downloads, merge_changes
 from tests.support.catalogs import create_class_names
 from tests.support.recovery import (
@@ -189,8 +196,79 @@ def test_decayed_rows_that_an_earlier_sdk_blinded_do_not_reveal_the_only_change(
     check_private_rows_are_withheld(spec, base, updates)
 
 
-def check_private_rows_are_withheld(spec, base, updates):
-    published = merge_updates(spec, updates, base_model=base, thread_count=1).tensors[EMBEDDING]
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="Elements that cross 0 can grow in magnitude."
+)
+def test_l2_penalty_that_overshoots_zero_does_not_reveal_the_only_change_of_a_row():
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.Embedding(96, 64), torch.nn.Linear(64, 4))
+    torch.nn.init.normal_(model[0].weight, std=0.02)
+    spec, base = fedmerge.torch.derive_spec(model, torch.arange(2)), copy_model_arrays(model)
+    embeddings = [
+        train_rows(base[EMBEDDING], "adam_l2_1e-2", rows.stop, 5, seed)
+        for seed, rows in enumerate([PRIVATE_ROWS, *[SHARED_ROWS] * 3])
+    ]
+    fisher = {name: np.ones_like(array) for name, array in base.items()}
+    updates = [Update.from_arrays(base | {EMBEDDING: item}, fisher, 100) for item in embeddings]
+    check_private_rows_are_withheld(spec, base, updates)
+
+
+def create_decayed_updates(spec, base, base_versions):
+    """Each input decays the first layer of ``base``. Only the first one trains its ``PRIVATE_ROWS``."""
+    generator, updates = np.random.default_rng(0), []
+    fisher = {t.name: np.ones(t.shape, np.float32) for t in spec.tensors if t.has_importance}
+    for index, base_version in enumerate(base_versions):
+        weight, row_count = 0.999 * base[EMBEDDING], (SHARED_ROWS if index else PRIVATE_ROWS).stop
+        weight[:row_count] += 0.01 * generator.standard_normal(weight[:row_count].shape, np.float32)
+        updates.append(Update.from_arrays(base | {EMBEDDING: weight}, fisher, 100, base_version=base_version))
+    return updates
+
+
+@pytest.mark.parametrize(
+    "norm_type",
+    [
+        torch.nn.Identity,
+        pytest.param(
+            torch.nn.BatchNorm1d,
+            marks=pytest.mark.xfail(
+                strict=True, raises=PromiseViolationError, reason="Decay before a BatchNorm is a change."
+            ),
+        ),
+    ],
+)
+def test_weight_decay_before_a_batch_norm_does_not_reveal_the_only_change_of_a_row(norm_type):
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.Linear(64, 96), norm_type(96), torch.nn.Linear(96, 4))
+    spec, base = fedmerge.torch.derive_spec(model, torch.zeros(2, 64)), copy_model_arrays(model)
+    check_private_rows_are_withheld(spec, base, create_decayed_updates(spec, base, [0] * 4))
+
+
+@pytest.mark.parametrize(
+    "base_difference",
+    [
+        0.0,
+        pytest.param(
+            0.2,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=PromiseViolationError,
+                reason="The decay is compared with the newest base.",
+            ),
+        ),
+    ],
+)
+def test_weight_decay_of_late_inputs_does_not_reveal_the_only_change_of_a_row(base_difference):
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.Embedding(96, 64), torch.nn.Linear(64, 4))
+    spec, old_base = fedmerge.torch.derive_spec(model, torch.arange(2)), copy_model_arrays(model)
+    base = old_base | {EMBEDDING: old_base[EMBEDDING] + base_difference * torch.randn(96, 64).numpy()}
+    updates = create_decayed_updates(spec, base, [2] * 4)[:2]
+    updates += create_decayed_updates(spec, old_base, [1] * 4)[2:]
+    check_private_rows_are_withheld(spec, base, updates, old_bases={1: OldBase(1, old_base)})
+
+
+def check_private_rows_are_withheld(spec, base, updates, **options):
+    published = merge_updates(spec, updates, base_model=base, thread_count=1, **options).tensors[EMBEDDING]
     row_count = np.count_nonzero((published != base[EMBEDDING])[PRIVATE_ROWS].any(axis=1))
     check_promise(not row_count, f"The version changes {row_count} rows that only one member trained.")
 

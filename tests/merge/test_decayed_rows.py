@@ -11,6 +11,7 @@ from fedmerge import Update, merge_updates
 from fedmerge.client.blinding import COLUMNS_PREFIX, blind_update
 from fedmerge.formats.changes import decode_change, encode_change
 from fedmerge.formats.decayed_rows import find_decayed_rows
+from fedmerge.formats.dtypes import NUMPY_DTYPES
 from fedmerge.merge.kernels.floats import dot_rows
 from fedmerge.torch import derive_spec
 from fedmerge.torch.model.state import copy_model_arrays
@@ -24,17 +25,27 @@ OPTIMIZERS = {
     "adamw_1e-3": partial(torch.optim.AdamW, lr=1e-3),
     "sgd_below_one_ulp": partial(torch.optim.SGD, lr=1e-3, weight_decay=4e-5),
     "adam_l2": partial(torch.optim.Adam, lr=1e-4, weight_decay=1e-4),
+    "adam_l2_1e-3": partial(torch.optim.Adam, lr=1e-3, weight_decay=1e-4),
+    "adam_l2_1e-2": partial(torch.optim.Adam, lr=1e-2, weight_decay=1e-4),
+    "adamw_near_bfloat16_ulp": partial(torch.optim.AdamW, lr=1e-2, weight_decay=0.3),
+    "adamw_near_float16_ulp": partial(torch.optim.AdamW, lr=3e-3, weight_decay=0.1, eps=1e-4),
 }
+CASES_16_BIT = [
+    ("BF16", "adam_l2_1e-3"),
+    ("BF16", "adamw_near_bfloat16_ulp"),
+    ("F16", "adamw_near_float16_ulp"),
+]
 
 
 def train_rows(base, optimizer_name, trained_row_count, step_count, seed):
     """The first ``trained_row_count`` rows get random gradients, and the others get 0."""
-    weight, generator = nn.Parameter(torch.tensor(base)), torch.Generator().manual_seed(seed)
+    weight = nn.Parameter(torch.tensor(base.astype(np.float32), dtype=getattr(torch, base.dtype.name)))
+    generator = torch.Generator().manual_seed(seed)
     optimizer, weight.grad = OPTIMIZERS[optimizer_name]([weight]), torch.zeros_like(weight)
     for _ in range(step_count):
         weight.grad[:trained_row_count].normal_(generator=generator)
         optimizer.step()
-    return weight.detach().numpy()
+    return weight.detach().float().numpy().astype(base.dtype)
 
 
 @cache
@@ -107,7 +118,6 @@ def test_rows_with_one_trained_element_are_rarely_classified_as_decayed():
     assert find_decayed_rows(trained, base, np.ones(len(base), bool), dot_rows).mean() <= 0.001
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rounding in bfloat16 hides the decay.")
 def test_rows_of_one_member_keep_the_base_under_an_l2_penalty_in_bfloat16():
     def create_update(seed):
         weight = nn.Parameter(model[0].weight.detach().clone())
@@ -125,3 +135,54 @@ def test_rows_of_one_member_keep_the_base_under_an_l2_penalty_in_bfloat16():
     spec, base = derive_spec(model, torch.arange(2)), copy_model_arrays(model)
     result = merge_updates(spec, list(map(create_update, range(4))), base_model=base, thread_count=1)
     assert not (result.tensors[EMBEDDING] != base[EMBEDDING])[PRIVATE_ROWS].any()
+
+
+def create_16_bit_updates(dtype_name, optimizer_name):
+    """Like ``create_embedding_updates``. The step counts differ, and so do the decays."""
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Embedding(96, 64), nn.Linear(64, 4))
+    model.to(getattr(torch, NUMPY_DTYPES[dtype_name].name))
+    base, updates = copy_model_arrays(model), []
+    fisher = {name: np.ones(array.shape, np.float32) for name, array in base.items()}
+    for seed, rows in enumerate([PRIVATE_ROWS, *[SHARED_ROWS] * 3]):
+        embedding = train_rows(base[EMBEDDING], optimizer_name, rows.stop, 60 + 10 * seed, seed)
+        updates.append(Update.from_arrays(base | {EMBEDDING: embedding}, fisher, 100))
+    return derive_spec(model, torch.arange(2)), base, updates
+
+
+@pytest.mark.parametrize("is_blinded", [False, True])
+@pytest.mark.parametrize(("dtype_name", "optimizer_name"), CASES_16_BIT)
+def test_16_bit_rows_of_one_member_keep_the_base(dtype_name, optimizer_name, is_blinded):
+    spec, base, updates = create_16_bit_updates(dtype_name, optimizer_name)
+    if is_blinded:
+        updates[1:] = (blind_update(spec, update, base, {EMBEDDING: 1.5}, 1) for update in updates[1:])
+    assert_only_shared_rows_change(spec, base, updates)
+
+
+@pytest.mark.parametrize(("dtype_name", "optimizer_name"), CASES_16_BIT)
+def test_16_bit_decay_is_detected_in_float32_values_of_a_shortened_step(dtype_name, optimizer_name):
+    _, base, updates = create_16_bit_updates(dtype_name, optimizer_name)
+    base_rows, trained = base[EMBEDDING], updates[1].tensors[EMBEDDING]
+    values = (3 * base_rows.astype(np.float32) + trained.astype(np.float32)) / 4
+    is_decayed = find_decayed_rows(values, base_rows, np.ones(len(values), bool), dot_rows)
+    assert np.flatnonzero(~is_decayed).tolist() == list(range(SHARED_ROWS.stop))
+
+
+@pytest.mark.parametrize("column_count", [12, 64])
+@pytest.mark.parametrize("dtype_name", ["BF16", "F16"])
+def test_trained_16_bit_rows_are_rarely_classified_as_decayed(dtype_name, column_count):
+    base, change = np.random.default_rng(0).standard_normal((2, 4000, column_count), np.float32)
+    base, trained = (array.astype(NUMPY_DTYPES[dtype_name]) for array in (base, base + change / 20))
+    assert find_decayed_rows(trained, base, np.ones(len(base), bool), dot_rows).mean() <= 0.002
+
+
+@pytest.mark.parametrize("decay_factor", [1.0, 0.999])
+def test_every_input_that_decayed_an_untrained_row_has_a_withheld_change(decay_factor):
+    """The version then differs from the mean of the uploads, which the manifest must state."""
+    spec, base, embeddings = train_embeddings("adamw_1e-3", 64)
+    fisher, updates = {name: np.ones_like(array) for name, array in base.items()}, []
+    for embedding in embeddings[1:]:
+        rows = [embedding[SHARED_ROWS], decay_factor * base[EMBEDDING][SHARED_ROWS.stop :]]
+        updates.append(Update.from_arrays(base | {EMBEDDING: np.concatenate(rows)}, fisher, 100))
+    reports = merge_updates(spec, updates, base_model=base, thread_count=1).input_reports.values()
+    assert [report.withheld_names for report in reports] == [(EMBEDDING,) * (decay_factor < 1)] * 3
