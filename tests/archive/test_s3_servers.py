@@ -22,7 +22,9 @@ def open_backend(status, body, tls_files=None):
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         if tls_files:
-            server.socket = tls_files.create_api_context().wrap_socket(server.socket, server_side=True)
+            server.socket = tls_files.create_api_context().wrap_socket(
+                server.socket, server_side=True, do_handshake_on_connect=False
+            )
         threading.Thread(target=server.serve_forever, daemon=True).start()
         url = f"{'https' if tls_files else 'http'}://127.0.0.1:{server.server_port}"
         try:

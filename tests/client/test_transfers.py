@@ -235,7 +235,9 @@ def download_from_proxy(federation_with_model, tmp_path):
         download_file(transport, info, "model", None, tmp_path / "output")
 
     with ThreadingHTTPServer(("127.0.0.1", 0), RangeHandler) as server:
-        server.socket = files.create_api_context().wrap_socket(server.socket, server_side=True)
+        server.socket = files.create_api_context().wrap_socket(
+            server.socket, server_side=True, do_handshake_on_connect=False
+        )
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield download
         server.shutdown()

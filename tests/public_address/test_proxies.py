@@ -184,11 +184,11 @@ def serve_unavailable(config):
     class Server(ThreadingHTTPServer):
         request_count = 0
 
-        def get_request(self):
-            connection, address = super().get_request()
+        def finish_request(self, connection, address):
             while connection.recv(1) not in (b"\n", b""):  # The PROXY header.
                 pass
-            return context.wrap_socket(connection, server_side=True), address
+            with context.wrap_socket(connection, server_side=True) as stream:
+                super().finish_request(stream, address)
 
     with Server((config.address, config.api_port), UnavailableHandler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()

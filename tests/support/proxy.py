@@ -33,7 +33,9 @@ def start_proxy(routes, authorization=None, tls_context=None):
     """``routes`` maps each permitted ``host:port`` to an address. ``targets`` records the requests."""
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), _TunnelHandler) as server:
         if tls_context:
-            server.socket = tls_context.wrap_socket(server.socket, server_side=True)
+            server.socket = tls_context.wrap_socket(
+                server.socket, server_side=True, do_handshake_on_connect=False
+            )
         server.routes, server.authorization, server.targets = routes, authorization, []
         server.netloc = f"127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()

@@ -103,7 +103,11 @@ class _MonitoredSocket(ssl.SSLSocket):
     def do_handshake(self, block: bool = False) -> None:
         limit_retransmission_interval(self)
         _enlarge_receive_buffer(self)
-        self._run_monitored(super().do_handshake, block, timeout_seconds=_handshake_timeout_seconds.get())
+        try:
+            self._run_monitored(super().do_handshake, block, timeout_seconds=_handshake_timeout_seconds.get())
+        except BaseException:  # wrap_socket can leave the socket open after a cancellation.
+            self.close()
+            raise
 
     def read(self, len: int = 1024, buffer: Any = None) -> bytes:
         return self._run_monitored(super().read, len, buffer)
