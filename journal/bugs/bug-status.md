@@ -115,15 +115,12 @@
 | An average of Lightning checkpoints has the wrong class order | `tests/integrations/test_row_order.py::test_average_of_checkpoints_in_a_round_of_the_script_keeps_its_classes` |
 | A script's own `state_dict` has the catalog's order | `tests/integrations/test_row_order.py::test_state_dictionary_in_a_round_of_the_script_follows_its_labels` |
 | [The rows of a barely trained own classifier are permuted](own-classifier-rows.md) | `tests/torch/test_own_weights.py::test_logits_of_the_labels_survive_the_start_and_a_restart` |
-| A merged `peft` model skips a version's adapters | `tests/torch/test_peft_exports.py::test_unmerged_weights_load_into_a_merged_model_with_other_base_weights` |
+| A frozen, merged `peft` model skips a version's adapters | `tests/torch/test_peft_exports.py::test_unmerged_weights_load_into_a_frozen_merged_model_with_other_base_weights` |
 | A copy of a killed export has dangling links | `tests/client/test_file_switch.py::test_visible_entries_of_a_killed_export_are_complete` |
 | `open` can fail during an export | `tests/client/test_file_switch.py::test_open_that_is_preempted_until_the_export_ends_resolves_its_link` |
 | A script's own `state_dict` has the catalog's rows | `tests/integrations/test_row_order.py::test_state_dictionary_of_a_member_with_a_part_of_the_catalog_follows_its_labels` |
-| [An early or unrecorded checkpoint is overwritten silently](checkpoint-overwritten-by-start-round.md) | No test. |
-| [A rejection that SDK 0.4.0 has handled leaves no record](rejected-training-of-earlier-release.md) | No test. It needs that release. |
-| [A few reordered labels are permuted](finds-at-47b5d140.md) | `tests/torch/test_own_weights.py::test_two_swapped_labels_of_many_keep_their_predictions` |
-| [`score_models` skips published adapters](finds-at-47b5d140.md) | `tests/torch/test_peft_exports.py::test_merged_model_scores_like_its_own_published_weights` |
-| [Exports into a copy of a killed export fail](finds-at-47b5d140.md) | `tests/client/test_file_switch.py::test_export_replaces_a_copy_of_a_killed_export` |
+| [An early or unrecorded checkpoint is overwritten silently](checkpoint-overwritten-by-start-round.md) | `tests/torch/test_member_checkpoints.py::test_unrecorded_checkpoint_that_start_round_overwrites_warns` |
+| [A rejection that SDK 0.4.0 has handled leaves no record](rejected-training-of-earlier-release.md) | `tests/torch/test_member_lifecycle.py::test_checkpoint_of_a_rejection_that_an_earlier_release_has_handled_is_refused` |
 
 ### Resources that no limit counts
 

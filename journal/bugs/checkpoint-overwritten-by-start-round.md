@@ -21,4 +21,4 @@ rejected, because a script may load the checkpoint both before and after it.
 neither `attach_optimizer` nor `compute_loss` records nothing.
 
 **Tests.** `tests/known_issues/test_lost_data.py::test_checkpoint_that_is_loaded_before_start_round_is_not_overwritten_silently`, and in
-tests/torch/test_member_checkpoints.py `test_model_checkpoint_that_start_round_overwrites_warns` and the five after it, of which one is expected to fail.
+tests/torch/test_member_checkpoints.py `test_model_checkpoint_that_start_round_overwrites_warns` and the six after it, of which two are expected to fail.

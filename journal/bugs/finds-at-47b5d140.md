@@ -8,9 +8,6 @@
 | An unconfirmed commit refutes complete logs | After an upload and 5 idle seconds, stop two nodes' processes but not their etcd, and send the third a token rotation. Kill all, delete the etcd data and the third's log, and restore. The restore is incomplete, and cancels the confirmed upload's round. | `HighWaterMark.is_later_than` counts its 2 s from the previous commit. This is a regression of [that fix](later-mark-is-ignored.md). |
 | A damaged archive file releases intact replicas | With `--keep-inputs 1`, back up at version 1, publish version 2, truncate an offloaded input's chunk, and restore the backup with current logs. The nodes delete the intact replicas. | The release checks only the files' names. |
 | Throttling is reported as damage | An S3 server answers reads below `objects/` with 503. `verify` reports `archive_corrupt`, and recalls every offloaded object. | `read_file_or_detect_damage` takes any repeated error for damage while the identity is readable. This is a regression of [that fix](archive-read-error-hides-second-copy.md). |
-| A few reordered labels are permuted | Without an initial model, a member has trained all 200 classes, with 2 to 6 labels rotated against the catalog. `start_round` takes those classes from 100% to 0%. | `_is_clearly_better` needs 10 differing samples among 256. |
-| `score_models` skips published adapters | Load a LoRA version, call `merge_adapter()`, and score that version. It gets 0.26 instead of 0.97. | torch/evaluation.py substitutes tensors without unmerging. |
-| Exports into a copy of a killed export fail | Kill an export at its fifth rename, and copy the directory with `shutil.copytree`. Each export into the copy raises `IsADirectoryError`. | client/file_switch.py unlinks `current`, which the copy made a directory. |
 
 ## Leads, from reading only
 
@@ -18,5 +15,4 @@
 - One object's listing error can keep a node from releasing others.
 - A commit that only deletes keys does not advance the mark, and without federations no mark refutes a proof.
 - Draining an unread body has no limit of size or total time.
-- `save_model` accepts a merged adapter that `PeftModel.from_pretrained` froze, so members could apply it twice.
 - With an absent node outside `--assume-lost`, a restore skips removed models, and the nodes then delete them.

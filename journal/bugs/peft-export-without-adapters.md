@@ -14,6 +14,7 @@ has the mixin's own file with the adapters folded in, beside the published one.
 **Failed attempt.** Unmerging every layer applied a frozen backbone's adapter twice if all members had merged it: 71% instead of 92%.
 
 **Cost.** Such an export has two model files, and a load copies each merged layer once. No file records whether its adapters are merged, so a
-merged layer with other base weights than the file's stays merged, which is an open bug.
+layer with other base weights than the file's is unmerged only if its adapter is trainable, because the SDK publishes no such adapter merged.
+A frozen one stays merged, which is an open bug.
 
 **Tests.** tests/torch/test_peft_exports.py.

@@ -143,10 +143,10 @@ def test_open_that_is_preempted_until_the_export_ends_resolves_its_link(director
     assert all(path.exists() for path in collect_link_targets(directory, monkeypatch))
 
 
-@pytest.mark.xfail(strict=True, raises=IsADirectoryError, reason="The copy makes `current` a directory.")
 def test_export_replaces_a_copy_of_a_killed_export(directory, tmp_path_factory, monkeypatch):
     for snapshot in collect_snapshots(directory, 3, tmp_path_factory, monkeypatch):
         copied_directory = tmp_path_factory.mktemp("copy")
         shutil.copytree(snapshot, copied_directory, dirs_exist_ok=True)
         write_export(copied_directory, 4)
         assert read_complete_version(copied_directory) == 4
+        assert_only_regular_files(copied_directory)

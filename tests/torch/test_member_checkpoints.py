@@ -250,6 +250,24 @@ def test_model_checkpoint_that_start_round_overwrites_warns(federation, caplog, 
     assert "which start_round overwrites. If they are its checkpoint" in caplog.text
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The trajectory lacks the checkpoint's steps.")
+@pytest.mark.parametrize(("batch_count", "uses_recipe"), [(1, True), (20, False)])
+def test_unrecorded_checkpoint_that_start_round_overwrites_warns(
+    federation, caplog, batch_count, uses_recipe
+):
+    (member := create_loaded_member(federation.paths[0], {})).start_round()
+    optimizer = torch.optim.AdamW(member.model.parameters(), lr=0.01)
+    if uses_recipe:
+        member.attach_optimizer(optimizer)
+    compute_loss = member.compute_loss if uses_recipe else torch.nn.functional.cross_entropy
+    for inputs, labels in (BATCHES * 5)[:batch_count]:
+        optimizer.zero_grad()
+        compute_loss(member.model(inputs), labels).backward()
+        optimizer.step()
+    create_loaded_member(federation.paths[0], member.model.state_dict()).start_round()
+    assert "which start_round overwrites" in caplog.text
+
+
 def test_own_model_that_was_trained_on_the_same_data_repeats_an_unfinished_round(federation):
     process, batches = TrainingProcess(federation.paths[0], BATCHES), list(Stream([[0, 1, 2, 3]] * 4))
     (own_model := create_model()).load_state_dict(process.model.state_dict())

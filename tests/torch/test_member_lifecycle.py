@@ -135,6 +135,35 @@ def test_checkpoint_of_a_rejected_training_of_an_earlier_release_is_refused(alli
     assert train_member(alliance.paths[0], 1).finish_round().round == 1
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="Release 0.4.0 names no training in its checkpoints."
+)
+def test_checkpoint_of_a_rejection_that_an_earlier_release_has_handled_is_refused(alliance):
+    def start_round_of_earlier_release():
+        (member := create_member(alliance.paths[0])).start_round()
+        record = json.loads((path := member.client.get_state_path("member.json")).read_text())
+        for key in ("training", "has_unnamed_checkpoints", "rejected_training_ids"):  # 0.4.0 writes none.
+            del record[key]
+        for key in ("training_id", "row_order"):
+            del record["unfinished_round"][key]
+        path.write_text(json.dumps(record))
+        (member := create_member(alliance.paths[0])).start_round()
+        member.attach_optimizer(optimizer := torch.optim.SGD(member.model.parameters(), 0.1))
+        return member, optimizer
+
+    first, optimizer = start_round_of_earlier_release()
+    first.compute_loss(first.model(CENTERS[:4]), torch.arange(4)).backward()
+    optimizer.step()
+    optimizer_state = optimizer.state_dict()
+    first.finish_round()
+    alliance.operator.reject_input("member-00", round_number=1)
+    second, optimizer = start_round_of_earlier_release()
+    second.model.load_state_dict(first.model.state_dict())
+    optimizer.load_state_dict(optimizer_state)
+    with raises_code("invalid_checkpoint"):
+        second.finish_round()
+
+
 def test_update_is_saved_before_any_request_and_survives_a_crash_in_its_replacement(alliance, monkeypatch):
     member = train_member(alliance.paths[3])
     alliance.run_round(range(3))

@@ -21,9 +21,9 @@ class HubModel(nn.Module, PyTorchModelHubMixin):
         return self.head(self.hidden(inputs).relu())
 
 
-def create_lora_model():
+def create_lora_model(use_dora=False):
     config = peft.LoraConfig(
-        r=2, target_modules=["hidden"], modules_to_save=["head"], init_lora_weights=False
+        r=2, target_modules=["hidden"], modules_to_save=["head"], init_lora_weights=False, use_dora=use_dora
     )
     return peft.get_peft_model(HubModel(), config)
 
@@ -84,7 +84,6 @@ def test_frozen_merged_backbone_is_saved_and_uploaded(create_federation, tmp_pat
     assert member.finish_round().round == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No file records whether adapters are merged.")
 def test_unmerged_weights_load_into_a_merged_model_with_other_base_weights(tmp_path):
     torch.manual_seed(0)
     fedmerge.torch.save_model(published_model := create_lora_model(), tmp_path / "model")
@@ -93,7 +92,56 @@ def test_unmerged_weights_load_into_a_merged_model_with_other_base_weights(tmp_p
     torch.testing.assert_close(model(CENTERS), published_model(CENTERS))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The scoring does not unmerge the adapters.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No file records whether adapters are merged.")
+def test_unmerged_weights_load_into_a_frozen_merged_model_with_other_base_weights(tmp_path):
+    torch.manual_seed(0)
+    fedmerge.torch.save_model(published_model := create_lora_model(), tmp_path / "model")
+    (model := create_lora_model().requires_grad_(False)).merge_adapter()
+    fedmerge.torch.load_model(model, tmp_path / "model")
+    torch.testing.assert_close(model(CENTERS), published_model(CENTERS))
+
+
+def test_merged_weights_of_an_earlier_release_apply_a_trainable_adapter_once():
+    (model := create_lora_model()).merge_adapter()
+    expected = model(CENTERS)
+    fedmerge.torch.load_model(model, {name: item.numpy().copy() for name, item in model.state_dict().items()})
+    torch.testing.assert_close(model(CENTERS), expected)
+
+
+def test_merged_model_that_from_pretrained_has_frozen_is_not_saved(tmp_path):
+    create_lora_model().save_pretrained(tmp_path / "adapter")
+    (model := peft.PeftModel.from_pretrained(HubModel(), tmp_path / "adapter")).merge_adapter()
+    with pytest.raises(fedmerge.InvalidInputError, match="unmerge_adapter"):
+        fedmerge.torch.save_model(model, tmp_path / "model")
+    expected = model(CENTERS)
+    model.unmerge_adapter()
+    fedmerge.torch.save_model(model, tmp_path / "model")
+    fedmerge.torch.load_model(member_model := create_lora_model(), tmp_path / "model")
+    torch.testing.assert_close(member_model(CENTERS), expected)
+
+
+@pytest.mark.parametrize("use_dora", [False, True])
+def test_scoring_leaves_the_own_model_merged(tmp_path, use_dora):
+    torch.manual_seed(0)
+    fedmerge.torch.save_model(published_model := create_lora_model(use_dora), tmp_path / "model")
+    inputs, model = 3 * torch.randn(500, CENTERS.shape[1]), create_lora_model(use_dora)
+    batches = [(inputs, published_model(inputs).argmax(dim=1))]
+    expected_scores = fedmerge.torch.score_models(model, tmp_path / "model", batches)
+    model.merge_adapter()
+    expected_logits = model(inputs)
+    assert fedmerge.torch.score_models(model, tmp_path / "model", batches) == expected_scores
+    assert model.hidden.merged and torch.equal(model(inputs), expected_logits)
+    model.unmerge_adapter()
+    torch.testing.assert_close(model(inputs), expected_logits)
+
+
+def test_published_weights_that_contain_a_merged_adapter_are_scored_with_it_once(tmp_path):
+    fedmerge.torch.save_model(model := create_merged_backbone_model(0), tmp_path / "model")
+    inputs = 3 * torch.randn(500, CENTERS.shape[1])
+    batches = [(inputs, model(inputs).argmax(dim=1))]
+    assert fedmerge.torch.score_models(model, tmp_path / "model", batches) == (1, 1)
+
+
 def test_merged_model_scores_like_its_own_published_weights(tmp_path):
     torch.manual_seed(0)
     fedmerge.torch.save_model(model := create_lora_model(), tmp_path / "model")

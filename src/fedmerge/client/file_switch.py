@@ -53,7 +53,8 @@ def _remove_staging_directories(directory: Path) -> None:
     for path in directory.glob(f"{_STAGING_PREFIX}*"):
         shutil.rmtree(path / "links", ignore_errors=True)  # Links go before their targets, so none dangles.
         for name in ("current", "next"):
-            (path / name).unlink(missing_ok=True)
+            if (path / name).is_symlink():  # A copy that follows links has a directory instead.
+                (path / name).unlink()
         shutil.rmtree(path)
 
 

@@ -23,11 +23,13 @@ from fedmerge.torch.data.batches import (
 )
 from fedmerge.torch.data.class_mapping import ClassMapping, ClassNames, predict_samples, resolve_mapping
 from fedmerge.torch.importance.classification import validate_targets
+from fedmerge.torch.model.adapters import unmerge_adapters
 from fedmerge.torch.model.classifier_rows import get_recorded_classes
 from fedmerge.torch.model.inference import add_log_prior, compute_logits, convert_class_counts
 from fedmerge.torch.model.state import (
     ModelSource,
     get_state_tensors,
+    index_tensor_names,
     isolate_model,
     load_substitutes,
     read_model_arrays,
@@ -95,6 +97,9 @@ def score_models(
         log_prior = None if class_counts is None else compute_log_prior(convert_class_counts(class_counts))
         published_arrays = read_model_arrays(published_model, tensors, row_names, spec)
         published_tensors = load_substitutes(tensors, published_arrays)
+        first_names = index_tensor_names(tensors)
+        # A merged layer would skip the published adapter. isolate_model restores the merged state.
+        unmerge_adapters(root, {key: published_tensors[first_names[id(tensors[key])]] for key in tensors})
         counts = _count_correct(root, batches, (published_tensors, None), lambda _: (log_prior,))
     scores = Scores(*(counts[1:].sum(axis=1) / counts[0].sum()).tolist())
     scores.classes = {

@@ -208,7 +208,7 @@ def resolve_mapping(
         raise _create_order_error(row_count)
     hits = {item: item.label_rows.numpy()[labels] == predictions for item in (*mappings, label_order)}
     default, best = mappings[0], max(hits, key=lambda item: hits[item].sum())
-    if not _is_clearly_better(labels, hits[best], hits[default]):
+    if not is_clearly_better(labels, hits[best], hits[default]):
         return default
     logger.warning(
         "The model was trained with its rows in %s order, so class_names is read that way. To start from "
@@ -218,19 +218,13 @@ def resolve_mapping(
     return best
 
 
-def infer_label_order(mapping: ClassMapping, labels: Array, predictions: Array, default: bool) -> bool:
-    """Whether the rows are in label order, and not in that of ``mapping``.
-
-    The result is ``default``, unless the other order fits ``predictions`` significantly better.
-    """
-    label_hits = labels == predictions
-    catalog_hits = mapping.map_labels(torch.from_numpy(labels)).numpy() == predictions
-    if default:
-        return not _is_clearly_better(labels, catalog_hits, label_hits)
-    return _is_clearly_better(labels, label_hits, catalog_hits)
+def compute_recalls(labels: Array, hits: Array) -> Array:
+    """Return the fraction of ``hits`` among the samples of each label that occurs."""
+    _, indices, counts = np.unique(labels, return_inverse=True, return_counts=True)
+    return np.bincount(indices, hits) / counts
 
 
-def _is_clearly_better(labels: Array, hits: Array, default_hits: Array) -> bool:
+def is_clearly_better(labels: Array, hits: Array, default_hits: Array) -> bool:
     """Compare two orders by the samples that each predicts correctly.
 
     Even an untrained model predicts one row for all samples of a label, so a gain over samples is not enough:
@@ -241,9 +235,9 @@ def _is_clearly_better(labels: Array, hits: Array, default_hits: Array) -> bool:
         signs = np.sign(differences)
         return bool(signs.sum() > _MIN_ORDER_Z_SCORE * math.sqrt(np.count_nonzero(signs)))
 
-    _, indices, counts = np.unique(labels, return_inverse=True, return_counts=True)
+    indices = np.unique(labels, return_inverse=True)[1]
     differences = hits.astype(np.int64) - default_hits
-    is_accurate = bool((np.bincount(indices, hits) / counts).mean() > 0.5)
+    is_accurate = bool(compute_recalls(labels, hits).mean() > 0.5)
     return is_significant(differences) and (is_accurate or is_significant(np.bincount(indices, differences)))
 
 
@@ -252,9 +246,14 @@ def predict_samples(
 ) -> tuple[Array, Array]:
     """Return the labels and the predicted rows of a uniform sample of ``loader``."""
     sample = sample_loader(root, loader, unpack_batch, _PROBE_SAMPLE_COUNT, np.random.default_rng(0))
+    return predict_batches(root, sample.batches)
+
+
+def predict_batches(root: nn.Module, batches: Iterable[Batch]) -> tuple[Array, Array]:
+    """Return the labels and the predicted rows of ``batches``, which may be empty."""
     pairs = [
         (batch.get_class_indices(), compute_logits(root, batch).argmax(dim=1).cpu().numpy())
-        for batch in merge_single_samples(root, sample.batches)
+        for batch in merge_single_samples(root, batches)
     ]
-    labels, predictions = map(np.concatenate, zip(*pairs, strict=True))
+    labels, predictions = map(np.concatenate, zip(*pairs, np.empty((2, 0), np.int64), strict=True))
     return labels[labels >= 0], predictions[labels >= 0]

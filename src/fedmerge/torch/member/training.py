@@ -2,7 +2,7 @@
 
 import logging
 import shutil
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
@@ -20,8 +20,8 @@ from fedmerge.formats.update import Update
 from fedmerge.importance.probe import validate_class_counts
 from fedmerge.member.drift import DriftState
 from fedmerge.torch.data.batches import BatchUnpacker, check_reiterable
-from fedmerge.torch.data.class_mapping import ClassMapping, infer_label_order, predict_samples
-from fedmerge.torch.data.samplers import is_indexed_loader, unwrap_loader
+from fedmerge.torch.data.class_mapping import ClassMapping
+from fedmerge.torch.data.samplers import unwrap_loader
 from fedmerge.torch.data.sharding import Sharding, validate_sharding
 from fedmerge.torch.member.checkpoints import RoundProgress, attach_progress
 from fedmerge.torch.member.dry_run import DryRun
@@ -31,6 +31,7 @@ from fedmerge.torch.member.optimizers import has_zero_rates, replace_hooks, unwr
 from fedmerge.torch.member.progress import ProgressTracker
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.round_state import ActiveRound, CurrentRound, RoundSettings
+from fedmerge.torch.member.row_order import infer_label_order
 from fedmerge.torch.member.step_calls import StepRanks, answer_step_calls, register_step_call
 from fedmerge.torch.member.trainer import NewerVersion, RoundTrainer, StartingPoint
 from fedmerge.torch.member.training_data import DataSource, NamedCounts, TrainingData
@@ -43,8 +44,6 @@ from fedmerge.torch.model.state import adopt_loss_buffers, adopt_tensor_names, i
 logger = logging.getLogger("fedmerge")
 
 UpdateFactory = Callable[..., tuple[Update, DriftState]]
-
-_ORDER_SAMPLE_LIMIT = 512
 
 
 def _report_overwritten_training(is_continued: bool) -> None:
@@ -236,17 +235,12 @@ class LocalTraining:
             self._restore_progress(self._checkpoint)
 
     def _has_label_order(self, settings: RoundSettings, mapping: ClassMapping) -> bool:
-        """A model trained alone has the labels' order, and a plain loop's checkpoint the catalog's."""
         source = self.source
         default = len(mapping.label_names) != len(mapping.row_names) or settings.row_order is not None
 
         def compare_orders() -> bool:
             with isolate_model(self._model, source.loader) as root:
-                loader = source.loader
-                if not (is_indexed_loader(loader) or isinstance(loader, Sequence)):  # It can be endless.
-                    loader = list(source.read_first_items(root, _ORDER_SAMPLE_LIMIT))
-                labels, predictions = predict_samples(root, loader, source.unpack_batch)
-            return infer_label_order(mapping, labels, predictions, default)
+                return infer_label_order(root, source, mapping, default)
 
         return self._ranks.run_on_first_rank(compare_orders)
 

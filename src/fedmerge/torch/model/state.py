@@ -24,7 +24,11 @@ from fedmerge.formats.spec import ModelSpec, TensorSpec
 from fedmerge.formats.tensor_file import describe_array, write_tensor_file
 from fedmerge.formats.update_schema import validate_model_entries
 from fedmerge.torch.data.loader_state import list_loader_generators, preserve_loader_state
-from fedmerge.torch.model.adapters import refuse_merged_adapters, unmerge_adapters
+from fedmerge.torch.model.adapters import (
+    refuse_merged_adapters,
+    refuse_merged_inference_model,
+    unmerge_adapters,
+)
 from fedmerge.torch.model.classifier_rows import (
     get_recorded_classes,
     list_resized_tensors,
@@ -416,6 +420,8 @@ def copy_model_arrays(model: nn.Module) -> ModelArrays:
 
 def save_model(model: nn.Module, path: str | os.PathLike[str]) -> None:
     """Write the model's tensors in the format of a published model, for example as an initial model."""
+    with unwrap_model(model) as root:
+        refuse_merged_inference_model(root)
     write_tensor_file(path, copy_model_arrays(model))
 
 
