@@ -2,7 +2,7 @@
 
 `design/` has one file per design decision: the problem, each option with its figures, and the choice. A later entry can replace an
 earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` has one file per fault, and
-[bug-status.md](bugs/bug-status.md) their state.
+[bug-status.md](bugs/bug-status.md) their state. Entries name a release by its commit or by its number, and the [changelog](../CHANGELOG.md) has both.
 
 ## The merge
 
@@ -159,6 +159,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Reading many small updates by layer](design/input-stripes.md)
 - [Long histories, many tensors and cold starts](design/edge-workloads.md)
 - [Timings of algorithm 1](design/algorithm-1-timings.md)
+- [Timings of 0.4.0 and earlier](design/earlier-timings.md)
 - [A full-size round in three zones](design/round-time-in-zones.md)
 
 ## Measuring and testing
@@ -170,6 +171,8 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Image tasks that are hard to overfit](design/harder-image-tasks.md)
 - [The comparison with Flower](design/flower-comparison.md)
 - [Fault testing](design/fault-testing.md)
+- [Recorded runs of the fault tests](design/recorded-fault-runs.md)
 - [A month in one test](design/scenario-test.md)
 - [What the code assumes about its libraries](design/library-assumptions.md)
 - [Design review](design/design-review.md)
+- [Where the manual contradicted the promises or itself](design/contradictions.md)

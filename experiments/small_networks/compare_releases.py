@@ -1,4 +1,4 @@
-"""Four rounds of small networks from scratch, with only the calls that b3f9f77 and later releases share.
+"""Four rounds of small networks from scratch, with only the calls that 0.1.0 and later releases share.
 
 Run this file with a release's root and ``src`` on PYTHONPATH. Each argument is TASK:START:LOOP:VARIANT:SEED,
 as in ``cnn:independent:recipe:adam:0``. See journal/bugs/small-networks-from-scratch.md.

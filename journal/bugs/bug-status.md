@@ -1,7 +1,7 @@
 # The state of every bug since e9feae8
 
 [docs/known-issues.md](../../docs/known-issues.md) gives the trigger and the effect of each open bug and limit.
-`tests/known_issues/test_lists.py` checks that every test on this page exists.
+`tests/known_issues/test_lists.py` checks that every test on this page exists. [recorded-bugs-of-0-4-0.md](recorded-bugs-of-0-4-0.md) decides each bug that 0.4.0 had recorded.
 
 | State | Count |
 | --- | --- |
@@ -21,6 +21,7 @@
 | Only the archive has an offloaded input's descriptor | `tests/known_issues/test_lost_data.py::test_inputs_that_nodes_have_are_available_after_the_archive_is_abandoned` |
 | [A damaged archive file releases intact replicas](finds-at-47b5d140.md) | `tests/known_issues/test_archive_reads.py::test_nodes_keep_the_replicas_of_a_truncated_archive_file` |
 | [Throttling is reported as damage](finds-at-47b5d140.md) | `tests/known_issues/test_archive_reads.py::test_throttled_read_is_no_damage` |
+| An archived segment has one file | `tests/known_issues/test_archived_metadata.py::test_archived_changes_survive_the_damage_of_one_segment_file` |
 
 ### Recovery without proof of the latest state
 
@@ -31,6 +32,7 @@
 | A restore waits only two minutes for a voter | `tests/recovery/test_diverged_sources.py::test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored` |
 | [An unreadable segment hides a later archive](finds-at-47b5d140.md) | `tests/known_issues/test_archive_reads.py::test_later_segments_refute_a_state_also_if_they_are_unreadable` |
 | [An unconfirmed commit refutes complete logs](finds-at-47b5d140.md) | No test. The file has its reproduction. |
+| [Evidence calls a cancelled upload lost before the first version](evidence-misjudges-receipts.md) | `tests/known_issues/test_archived_metadata.py::test_evidence_does_not_call_a_cancelled_upload_lost_before_the_first_version` |
 
 ### Faults that the objective does not show
 
@@ -38,6 +40,7 @@
 | --- | --- |
 | The classifier's term is 0 for every model if the base is untrained | `tests/known_issues/test_objective.py::test_classifier_from_an_untrained_base_has_a_lower_objective_than_its_negation_and_the_plain_mean`<br>`tests/known_issues/test_objective.py::test_guard_refuses_a_faulty_discriminant_from_an_untrained_base` |
 | [A version is not the objective's minimum](../design/objective-on-uploads.md#what-remains) | `tests/known_issues/test_objective.py::test_version_with_kronecker_importance_has_a_lower_objective_than_its_perturbations` |
+| [The classifier's term has a tolerance](../design/objective-on-uploads.md#what-remains), without which the guard would leave new classes unlearned | `tests/known_issues/test_unnoticed_differences.py::test_classifier_that_loses_five_points_has_a_higher_objective` |
 
 ### Averaging and estimated class means
 
@@ -66,7 +69,7 @@
 | [A linear head loses well-separated absent classes](absent-classes-leave-margin-unused.md) | `tests/torch/test_partial_rounds.py::test_trained_backbone_keeps_well_separated_absent_classes_of_a_linear_head` |
 | Absent look-alikes at the centre of the features lose their predictions | `tests/merge/classifier/test_placeholders.py::test_absent_look_alikes_at_the_center_of_the_features_keep_their_accuracy` |
 | An absent member's classes lose over 5 points | `tests/properties/test_absent_members.py::test_exclusive_classes_lose_at_most_five_points_on_average_in_three_absences` |
-| Unstocked classes of a trained initial model shorten every step | `tests/known_issues/test_partial_training.py::test_members_that_stock_a_third_of_a_trained_initial_model_get_a_quarter_of_their_change` |
+| Classes without samples shorten the step | `tests/known_issues/test_partial_training.py::test_members_that_stock_a_third_of_a_trained_initial_model_get_a_quarter_of_their_change` |
 | With a bias, a restored class's first training is discarded | `tests/known_issues/test_averaged_heads.py::test_training_of_a_restored_class_enters_its_first_version` |
 | [A frozen cosine head on signed features predicts a retired class](frozen-cosine-head-predicts-retired.md) | `tests/known_issues/test_catalog_changes.py::test_frozen_cosine_head_on_signed_features_predicts_no_retired_class` |
 | A cosine head predicts a retired class for an unknown input | No test. Every unit row is the best one for some features, but no input of the tests has those. |
@@ -93,6 +96,11 @@
 | Blinded repetitions exceed the bound | `tests/known_issues/test_privacy.py::test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bound` |
 | The noise of rare classes can be averaged away | `tests/known_issues/test_privacy.py::test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory` |
 | [An L2 penalty that overshoots 0 counts as a change](16-bit-decay-counts-as-change.md) | `tests/known_issues/test_privacy.py::test_l2_penalty_that_overshoots_zero_does_not_reveal_the_only_change_of_a_row` |
+| A repeated merge without a base is not blinded | `tests/known_issues/test_visible_changes.py::test_repeated_first_merge_without_an_initial_model_hides_an_absent_member` |
+| A repeated block of a matrix is not blinded | `tests/known_issues/test_visible_changes.py::test_repeated_block_of_a_matrix_does_not_reveal_that_of_an_absent_member` |
+| The noise is selected before the discounts | `tests/known_issues/test_visible_changes.py::test_repeated_merge_that_discounts_the_other_inputs_stays_within_the_bound` |
+| Many blinded repetitions exceed the bound | `tests/known_issues/test_visible_changes.py::test_eight_blinded_repetitions_stay_within_the_bound` |
+| The rounding of running statistics is limited | `tests/known_issues/test_visible_changes.py::test_running_means_of_the_only_undiscounted_input_are_hidden_as_by_a_third_input` |
 
 ### Mistakes that resemble valid input
 
@@ -106,6 +114,7 @@
 | A refused program has already reported | `tests/known_issues/test_ambiguous_inputs.py::test_program_that_is_refused_for_its_normalization_leaves_no_report` |
 | A title becomes a class | `tests/known_issues/test_ambiguous_inputs.py::test_title_without_a_known_word_is_refused` |
 | Personalisation overfits augmented copies | `tests/known_issues/test_ambiguous_inputs.py::test_strongly_augmented_copies_of_held_out_samples_are_not_fitted` |
+| An update of an earlier revision is merged | `tests/known_issues/test_unnoticed_differences.py::test_round_accepts_no_update_that_was_trained_with_another_revision` |
 
 ### Checkpoints and exports of a member's script
 
@@ -121,6 +130,12 @@
 | A script's own `state_dict` has the catalog's rows | `tests/integrations/test_row_order.py::test_state_dictionary_of_a_member_with_a_part_of_the_catalog_follows_its_labels` |
 | [An early or unrecorded checkpoint is overwritten silently](checkpoint-overwritten-by-start-round.md) | `tests/torch/test_member_checkpoints.py::test_unrecorded_checkpoint_that_start_round_overwrites_warns` |
 | [A rejection that SDK 0.4.0 has handled leaves no record](rejected-training-of-earlier-release.md) | `tests/torch/test_member_lifecycle.py::test_checkpoint_of_a_rejection_that_an_earlier_release_has_handled_is_refused` |
+
+### Secrets in the metadata
+
+| Bug | Test |
+| --- | --- |
+| A backup holds the archive's key | `tests/known_issues/test_archived_metadata.py::test_backup_of_the_metadata_does_not_hold_the_key_of_the_archive` |
 
 ### Resources that no limit counts
 
@@ -144,41 +159,41 @@
 
 ## Limits
 
-| Limit | Why it has no `xfail` test |
+| Limit | Why no fix removes it |
 | --- | --- |
 | After the loss of all disks, the [archive](../../docs/operator/archive.md#restore-from-it) lacks the changes within its lag. | The archive is asynchronous. |
 | A file that fails to copy holds the archived metadata for two minutes under each coordinator. The archive then names it without having it. | One file must not stop the archiving of the metadata. |
 | A [recovery](../../docs/operator/recovery.md#after-metadata-was-lost) that lacks two commit logs loses the changes that only they have, suspends all tokens, and can miscount the week's rounds. | A commit is in two logs. |
 | If every disk and `FILE.restores` are lost, and the clock is behind that of an earlier restore, [version numbers](../../docs/operator/recovery.md#after-metadata-was-lost) can recur. | Nothing that survives has the earlier numbers. |
-| Before a federation's first version, [evidence](../../docs/operator/evidence.md#the-report) reports the uploads of a round that was cancelled before a restore as `lost`. | Without a model, the restore publishes no manifest that could name its round. |
-| [Evidence](../../docs/operator/evidence.md#the-report) cannot tell which of a member's accepted uploads in one round a release before 0314fa8 rejected. | Those releases recorded no digest. |
+| [Evidence](../../docs/operator/evidence.md#the-report) cannot tell which of a member's accepted uploads in one round a release before 0.3.0 rejected. | Those releases recorded no digest. |
 | A [restore](../../docs/operator/recovery.md#diverged-sources) on machines that kept the commit logs of a trial restore from the same backup continues that trial. Delete `commit-log/` after a trial. | The sources equal those of a real second restore. |
-| A damaged metadata segment ends a restore from the [archive](../../docs/operator/archive.md#restore-from-it) there, and a spec above 1 MiB is lost with the chunks, like a model. | Both are reported; only the snapshot has two files. |
 | A [return to the earlier release](../../docs/operator/guide.md#return-to-the-earlier-release) loses every change since the backup, and revoked member tokens work again. | That release cannot read the later commit logs. |
 | A cluster with two replicas loses uploads with two hosts, unless they share a [zone](../../docs/operator/zones.md). | No copy remains. |
 | Whole-machine copies of all [voters](../../docs/operator/voters.md#limits) serve their old store, and a copy of unused bundles creates a second cluster. | Nothing on a copy shows its age. |
 | With one of three [voters](../../docs/operator/voters.md#limits) down, a restart of another stops the service; after the demotion, a lost disk needs `force-quorum`. | Two voters cannot prove that they are current. |
 | A voter can serve a [flipped bit](../../docs/operator/voters.md#a-damaged-database) in etcd's own fields until the next comparison. | Those fields have no checksum. |
 | [Retention](../../docs/operator/retention.md), `prune` and `member erase` end the replay of the affected versions. | The operator deleted the data. |
-| A sealed round [waits](../../docs/reference/guarantees.md) for an input whose only replica may be on a node that is down, and a merge that keeps crashing is [retried](../../docs/internals/rounds.md#memory) only hourly. | Promise 1 forbids dropping the input. |
+| A sealed round [waits](../../docs/reference/guarantees.md) for an input whose only replica may be on a node that is down, and a merge that keeps crashing is [retried](../../docs/internals/rounds.md#memory) only hourly. | Promise 1 forbids dropping the input, and each attempt can crash the nodes of all federations. |
 | On SQLite, a node that is paused inside a commit blocks all writes. | Only its holder releases the lock. |
 | A suspended machine that resumes alone can set an [early deadline](../../docs/internals/rounds.md#time-and-the-weekly-limit). | It looks like a restart. |
 | After a rollback, an upload without [blinding](../../docs/operator/security.md#one-merge-per-update), as with `curl`, is refused, and no node can check that a client blinded. | Only the member knows its earlier change. |
 | Members can [infer](../../docs/operator/security.md#what-remains-visible) the look of a class, who probably stocks it, and sample counts to a factor of 4. | A weighted mean and a classifier reveal them. |
 | After an [erasure](../../docs/operator/deletion.md), copies stay on removed nodes' disks and in a disabled archive, and names and digests stay for ever. | No node controls those copies. |
-| A retired node's key still signs valid [evidence](../../docs/operator/evidence.md), and nodes accept every certificate of [your own CA](../../docs/operator/security.md#your-own-ca). | A statement has no trusted time, and the CA is the trust root. |
-| The [second-admin rule](../../docs/operator/operators.md) counts tokens, and covers only some commands. A backup or a commit log holds the archive's [secrets](../../docs/operator/security.md#secrets). | By design. |
-| A [mistake](../../docs/internals/influence.md#limits) of most members, a few swapped labels, a wrong `sharding` or another preprocessing can pass the outlier stage. | The updates hold no evidence of it. |
+| A retired node's key still signs valid [evidence](../../docs/operator/evidence.md), an etcd connection that it has open stays, and nodes accept every certificate of [your own CA](../../docs/operator/security.md#your-own-ca). | A statement has no trusted time, etcd checks a certificate only in the handshake, and the CA is the trust root. |
+| The [second-admin rule](../../docs/operator/operators.md) counts tokens, and covers only some commands. | The cluster cannot tell who holds a token, and a revocation or a rollback must not wait for a second admin. |
+| A [mistake](../../docs/internals/influence.md#limits) of most members, a few swapped labels, a wrong `sharding`, another preprocessing or a JAX `apply` of another function can pass the outlier stage. | The updates hold no evidence of it. |
 | A few reports can [withdraw](../../docs/operator/version-status.md) an unchanged model, or approve one that harms a minority. | Any statistical test has an error rate. |
 | An [export](../../docs/member/deployment.md)'s threshold, `config.json` and converted weights are unsigned, and a store learns of no withdrawal during an outage. | The member computes them, and no node is reachable. |
 | With a [trainer's callback](../../docs/member/trainers.md), `trainer.predict` has the catalog's order after `load_version`, and `ddp_spawn` gives the launcher no receipt. | Both are documented behaviour. |
-| A 16-bit round that [resumes](../../docs/member/pytorch-training.md#checkpoints) from a checkpoint differs by rounding. | No checkpoint holds the rounding errors. |
-| A round that covers under 80% of the learned classes takes a shorter [step](../../docs/internals/merge-method.md#the-step), so the federation learns more slowly, and hardly at all from a few classes. | The step protects the other classes. |
-| With few images per class, the [confidence](../../docs/reference/accuracy.md#known-weaknesses) is poorly calibrated, and it accepts most new look-alike products. The federation stays below pooled training. | These are accuracy targets, which the benchmarks measure. |
-| The [objective](../../docs/internals/merge-method.md#the-classifier) does not notice a classifier whose estimated error is up to 10 or 15 points above the plain mean's, or 33 in a round with a new class. It has missed a real loss of 41 points. | Without the tolerance, the guard would leave new classes unlearned. |
+| A 16-bit round that [resumes](../../docs/member/pytorch-training.md#checkpoints) from a checkpoint differs by rounding. | No checkpoint holds the rounding errors, and [a form without them](bfloat16-resumption.md) was less accurate in every run. |
 | Without a GPU, a member's reference passes of a fully trained ViT-B take several minutes. | That is their arithmetic on a CPU. |
-| A full-size round [misses](../../docs/reference/performance.md) its targets for time and memory. | These are speed targets, which the benchmarks measure. |
-| GPUs, ARM, the Dockerfile and the accuracy with over 32,768 classes are untested, as is the [test of a reference file](untested-reference-without-base.md) without a base on few samples of look-alike classes. Versions of algorithms 1 to 3 cannot score another model. | No fault is known in the former, and released algorithms are frozen. |
+| [History pages](../../docs/operator/retention.md#old-reports-and-audit-entries) and a spec above 1 MiB are stored like a model. With all their replicas, they are lost unless a backup or the archive has them. | No copy remains, and keeping them in etcd would let it grow without a bound. |
+| A dead [coordinator](../../docs/internals/rounds.md#the-coordinator) that was overloaded in its last two minutes is replaced up to 16 times more slowly. | Only a timeout tells a dead node from an overloaded one, and a shorter one restarts the merges of a loaded cluster. |
+| A node that hangs [behind a proxy](../../docs/operator/public-address.md#failures) delays a transfer by about 12 s, and an outage of over 30 s between two chunks makes the SDK send one again. | Only a timeout shows a silent connection, and a node must close idle ones. |
+| A [stream](../../docs/member/pytorch-training.md#streams) that repeats its samples needs `class_counts`. Otherwise they count several times, and a rare class gets no noise. | A stream has no indices, and augmented copies differ. |
+| An [upgrade](../../docs/operator/guide.md#upgrade) from 0.1.0 or 0.2.0 has an outage. Versions of algorithms 1 to 3 cannot score another model, and a replay of algorithm 2 takes the signs of a buffer's zeros from the published model. | Released code is frozen, and the manifests of algorithm 2 do not record the CPU type. |
+
+Missed targets and untested cases are no limits. [docs/known-issues.md](../../docs/known-issues.md#missed-targets) lists them.
 
 ## Fixed since 5d6e97d3
 
@@ -682,7 +697,7 @@ The commit log replaced the records behind the two bugs of restores.
 | [An approval with an unconfirmed clock disabled the limit on withdrawals](unconfirmed-clock-sets-review-time.md) | `tests/node/test_coordinator_faults.py::test_node_that_starts_alone_stores_no_approval_time` |
 | [A node that started without a peer stored round times from its own clock](unconfirmed-clock-sets-round-times.md) | `tests/node/test_coordinator_faults.py::test_node_that_starts_alone_stores_no_round_time` |
 | [A withdrawal with an unconfirmed clock kept `version_withdrawn` firing](unconfirmed-clock-sets-withdrawal-time.md) | `tests/node/test_coordinator_faults.py::test_node_that_starts_alone_stores_no_approval_time` |
-| [A round that stalled in the choice of its noise had no `delay_reason`](noise-stall-has-no-delay-reason.md) | `tests/node/test_stalled_transfers.py::test_stall_in_the_choice_of_noise_is_the_delay_reason` |
+| [A round that stalled in the choice of its noise had no `delay_reason`](noise-stall-has-no-delay-reason.md) | `tests/node/test_stalled_transfers.py::test_stall_in_a_round_after_a_rollback_is_the_delay_reason` |
 | [`restore --undo-revocations` retired a live node](undo-revocations-retired-a-reused-name.md) | `tests/cluster/test_reused_node_names.py::test_restore_keeps_a_voter_that_reuses_a_lost_name` |
 | [An `unpack_batch` that modified its batch normalised it twice](unpack-batch-runs-twice.md) | `tests/torch/test_member_arguments.py::test_function_that_modifies_its_batch_gives_the_update_of_a_pure_one` |
 | [An upload was rejected while a stopped node had its intact replica](unrecorded-replica-counts-as-absent.md) | `tests/storage/test_replica_counts.py::test_absence_is_confirmed_only_after_every_member_has_answered` |

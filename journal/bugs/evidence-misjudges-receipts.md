@@ -12,4 +12,4 @@ without digests counts only if its code can reject an accepted upload, or if the
 **Test.** `test_evidence_does_not_call_a_cancelled_upload_lost_after_a_restore` and `test_rejection_without_digests_excuses_no_other_receipt` in
 tests/known_issues. A test in tests/end_to_end/test_evidence.py expected the excuse, and now expects the violation.
 
-**Cost.** None. The two cases for which no statement has the fact are among the limits.
+**Cost.** None. Two cases remain, for which no statement has the fact: one is an open bug, and the other a limit.

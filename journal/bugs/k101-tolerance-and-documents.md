@@ -7,7 +7,7 @@ the blend's weight at 64. With that weight the distance is 0.0046, so the bound 
 0.25: each solver chooses the weight from its own simulated samples. Algorithm 2 is released, so that cannot change.
 
 **Fault tests.** Commit 87ef270 gave a held burst a long deadline. Since d897148, every local fault trial also has a burst whose
-short deadline passes during the hold. [docs/reference/guarantees.md](../../docs/reference/guarantees.md#results) has newer results, with their commits.
+short deadline passes during the hold. [recorded-fault-runs.md](../design/recorded-fault-runs.md) has newer results, with their commits.
 
 **Documents.** Each disagreement was settled from the code.
 

@@ -12,4 +12,4 @@ resignation, so a node can still resign once for the noise and once for the merg
 
 **Cost.** If the transfers resume, the reason remains until the noise is chosen.
 
-**Test.** `test_stall_in_the_choice_of_noise_is_the_delay_reason` in `tests/node/test_stalled_transfers.py`.
+**Test.** `test_stall_in_a_round_after_a_rollback_is_the_delay_reason` in `tests/node/test_stalled_transfers.py`. Nodes no longer choose noise, so it now covers the merge's own transfers.

@@ -121,7 +121,7 @@ repeated. Their first trials are included in the counts.
 
 ## Runs
 
-docs/reference/guarantees.md has the figures of the runs on fd072af.
+[recorded-fault-runs.md](recorded-fault-runs.md) has the figures of the runs on fd072af.
 
 | Run | Commit | Seeds |
 | --- | --- | --- |

@@ -90,7 +90,7 @@ def test_holders_of_a_name_that_release_0_1_0_reused_are_separated(start_cluster
     assert list_stored_ids(cluster) & {earlier_id, later_id} == {later_id}
 
 
-@pytest.mark.parametrize("marker", [b"1", b"2"], ids=["b3f9f77", "e9feae8"])
+@pytest.mark.parametrize("marker", [b"1", b"2"], ids=["0.1.0", "0.2.0"])
 def test_upgraded_node_waits_for_older_nodes_and_a_conversion_resumes_after_a_crash(start_cluster, marker):
     cluster = start_cluster(node_count=2)
     earlier, upgraded = cluster.nodes.values()
@@ -107,7 +107,7 @@ def test_upgraded_node_waits_for_older_nodes_and_a_conversion_resumes_after_a_cr
     cluster.kill("node-2")
     asyncio.run(exchange_marker(marker))
     upgraded.start()
-    wait_until(lambda: "before 0314fa8 runs on node-1" in upgraded.log_path.read_text(), "the log line")
+    wait_until(lambda: "before 0.3.0 runs on node-1" in upgraded.log_path.read_text(), "the log line")
     assert asyncio.run(exchange_marker()) == marker
     cluster.kill(*cluster.nodes)
     earlier.command = command

@@ -74,7 +74,7 @@ def test_working_voters_stay(node_count, voter_count):
     assert apply_changes(nodes) == nodes
 
 
-def test_node_that_returned_to_commit_0314fa8_lowers_the_feature_version():
+def test_node_that_returned_to_release_0_3_0_lowers_the_feature_version():
     nodes = [node.model_copy(update={"feature_version": 1}) for node in create_nodes("ab", 1)]
     assert get_feature_version(nodes) == 1
     assert get_feature_version([nodes[0], nodes[1].model_copy(update={"algorithm_version": 3})]) == 0

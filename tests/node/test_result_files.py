@@ -18,7 +18,7 @@ from fedmerge.merge.graph import Task, TaskGraph
 from fedmerge.merge.local_executor import run_task_graph
 from fedmerge.merge.memory import MIN_RESULT_FILE_BYTES
 from fedmerge.node import capacity
-from fedmerge.node.executor import outputs, result_files, worker_run
+from fedmerge.node.executor import outputs, result_files, scheduler, worker_run
 from fedmerge.node.executor.result_files import CorruptResultError, ResultSpiller, verify_arrays
 from tests.node import test_executor_equivalence as equivalence
 from tests.node.test_executor_equivalence import JOB, executors  # noqa: F401
@@ -176,3 +176,8 @@ async def test_large_parts_are_joined_in_a_file_and_small_ones_in_memory(spiller
     assert corrupt_files(tmp_path) == 1
     with pytest.raises(CorruptResultError):
         verify_arrays([joined])
+
+
+def test_inline_result_is_too_small_for_a_file():
+    """No node verifies an inline result, so it must never be read from a file."""
+    assert scheduler.MAX_INLINE_BYTES < MIN_RESULT_FILE_BYTES

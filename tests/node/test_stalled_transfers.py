@@ -88,7 +88,7 @@ def test_replica_writes_that_stall_without_a_slow_mark_are_the_delay_reason(
     wait_for_stall_report(federation)
 
 
-def test_stall_in_the_choice_of_noise_is_the_delay_reason(start_cluster, stall_transfers, tmp_path):
+def test_stall_in_a_round_after_a_rollback_is_the_delay_reason(start_cluster, stall_transfers, tmp_path):
     cluster = start_cluster(node_count=4)
     federation = Federation(cluster, tmp_path, "abcd", quorum=3, spec=SPEC)
     holders = publish_on_two_followers(cluster, federation, round_count=2)

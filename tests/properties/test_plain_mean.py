@@ -67,7 +67,10 @@ def test_members_that_hardly_moved_do_not_decide_against_the_reference_inputs():
 
 
 def test_features_with_two_dominant_directions_match_the_plain_mean():
-    assert run_rounds(94242, 2)[1] <= MAX_ACCURACY_DEFICIT / 2
+    federation, deficit = run_rounds(94242, 2)
+    assert deficit <= MAX_ACCURACY_DEFICIT / 2
+    base_accuracy, accuracy = (federation.compute_accuracy(federation.models[number]) for number in (1, 2))
+    assert accuracy >= base_accuracy - MAX_ACCURACY_DEFICIT
 
 
 @pytest.mark.parametrize(("seed", "round_count"), [(135231, 3), (135254, 4)])

@@ -115,7 +115,7 @@ def test_log_proves_nothing_after_its_node_has_run_a_release_without_a_log(start
     federation = start_federation(cluster, tmp_path, 3)
     wait_until_logged(cluster, federation.name)
     cluster.kill(*cluster.nodes)
-    cluster.nodes["node-2"].config.revocation_file.write_text("{}")  # As commit 0314fa8 does.
+    cluster.nodes["node-2"].config.revocation_file.write_text("{}")  # As release 0.3.0 does.
     assert restore_backup(cluster)["missing_logs"] == ["node-2"]
     wait_until_logged(cluster, "tokens_suspended")
     assert_refused(federation.clients["member-00"], code="token_suspended")

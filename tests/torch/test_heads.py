@@ -230,4 +230,6 @@ def test_head_is_fitted_calibrated_and_personalized_while_the_catalog_changes(ki
         trainer.model, start.spec, trainer.loader, None, None, mapping, trainer.compute_log_prior
     )
     assert classify_samples(personalized, stocks[1])[0] > classify_samples(arrays, stocks[1])[0]
+    for version in (arrays, result.refitted_classifier.apply_to(start.model)):
+        assert min(classify_samples(version, [label])[0] for label in range(1, 10)) > 0.7
     assert classify_samples(personalized, [0])[0] == 0

@@ -47,6 +47,6 @@ def measure_accuracy_loss(seed, importance):
     return accuracies[2] - accuracies[9]
 
 
-@pytest.mark.parametrize(("importance", "max_loss"), [("kronecker", 0.12), ("diagonal", 0.1)])
-def test_untrained_classes_keep_most_of_their_accuracy_with_three_members(importance, max_loss):
-    assert np.mean([measure_accuracy_loss(seed, importance) for seed in range(4)]) < max_loss
+@pytest.mark.parametrize("importance", ["kronecker", "diagonal"])
+def test_untrained_classes_keep_most_of_their_accuracy_with_three_members(importance):
+    assert np.mean([measure_accuracy_loss(seed, importance) for seed in range(4)]) < 0.05

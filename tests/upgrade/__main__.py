@@ -1,4 +1,4 @@
-"""``python -m tests.upgrade``: upgrades the nodes and members of release 0314fa8 while they run rounds.
+"""``python -m tests.upgrade``: upgrades the nodes and members of release 0.3.0 while they run rounds.
 
 The steps are those of CHANGELOG.md and docs/operator/guide.md. docs/reference/guarantees.md has the command.
 """
@@ -106,7 +106,7 @@ class Upgrade:
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--release-directory", type=Path, required=True, help="a checkout of 0314fa8")
+    parser.add_argument("--release-directory", type=Path, required=True, help="a checkout of release 0.3.0")
     parser.add_argument("--output-directory", type=Path, required=True, help="a new directory")
     parser.add_argument("--port", type=int, default=8440, help="the first of the nodes' five ports")
     arguments = parser.parse_args()

@@ -49,7 +49,7 @@ def draw_batches(seed, batch_count, skew):
 
 
 def get_class_names(head_kind):
-    """Release 0314fa8 has no catalog for a cosine head."""
+    """Release 0.3.0 has no catalog for a cosine head."""
     return CLASS_NAMES if head_kind == "linear" else None
 
 

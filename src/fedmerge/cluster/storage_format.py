@@ -42,7 +42,7 @@ def check_directory_format(data_directory: Path) -> None:
 async def ensure_formats(store: MetadataStore, config: NodeConfig) -> None:
     """Mark or convert ``store``, and then mark the node's data directory, whose content needs no conversion.
 
-    Raise ``UnavailableError`` while a node from before commit 0314fa8 runs. Until then nothing is changed, so
+    Raise ``UnavailableError`` while a node from before release 0.3.0 runs. Until then nothing is changed, so
     its release can still be started again. Any number of nodes may call this at once, and after a crash.
     """
     if entry := await store.get(FORMAT_MARKER_NAME):
@@ -97,7 +97,7 @@ async def _check_nodes_stopped(store: MetadataStore, config: NodeConfig) -> None
     if names := [node.name for node, state in zip(nodes, states, strict=True) if state]:
         raise UnavailableError(
             "upgrade_pending",
-            f"A release before 0314fa8 runs on {', '.join(names)}. This node serves once it has stopped.",
+            f"A release before 0.3.0 runs on {', '.join(names)}. This node serves once it has stopped.",
         )
 
 

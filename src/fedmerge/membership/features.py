@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from fedmerge.errors import ConflictError
 from fedmerge.membership.records import NodeRecord
 
-# A release increments it for such behaviour. Nodes without the field, up to commit 0314fa8, have version 0.
+# A release increments it for such behaviour. Nodes without the field, up to release 0.3.0, have version 0.
 # Release 0.4.0 has version 1.
 FEATURE_VERSION = 2
 
