@@ -119,6 +119,30 @@ def test_proxy_passes_large_bodies_and_refusals_and_avoids_a_paused_node(tmp_pat
         assert time.monotonic() - start_time < UPLOAD_STALL_TIMEOUT_SECONDS
 
 
+def test_refusal_passes_nginx_although_the_body_pauses_and_outlasts_its_default_limits(tmp_path):
+    """By default, nginx discards a refused body for 30 s, and until a pause of 5 s."""
+
+    def send_body_slowly():
+        for pause_seconds in (0, 7, 27, 1):
+            time.sleep(pause_seconds)
+            yield bytes(2**16)
+
+    with (
+        ProxiedCluster(tmp_path / "cluster", trusts_company=True) as cluster,
+        cluster.run_proxy("nginx", terminates_tls=True),
+    ):
+        federation = start_federation(cluster, tmp_path, 3)
+        transport = Client(federation.config_paths["member-00"]).transport
+        parameters = {"federation": federation.name, "upload_id": "0" * 32, "index": 0}
+        options = {"headers": {"Content-Length": str(2**18)}, "body": send_body_slowly()}
+        with (
+            pytest.raises(FedmergeError) as error,
+            transport.open_response("put_chunk", parameters, transport.create_timer(), **options),
+        ):
+            pass
+    assert error.value.http_status == 404
+
+
 def run_round_with_curl(federation, base, directory):
     """The first member uses ``examples/curl_member.sh``, and the others connect to the nodes."""
     updates = [federation.create_update(10 * base.number + index, base.number) for index in range(3)]
