@@ -116,7 +116,7 @@ def create_quantized_update(spec, base, *arguments):
     return quantized
 
 
-def summarize_case(name, thread_count=1):
+def merge_case(name, algorithm_version, thread_count):
     factories = {
         "dominant-factors": test_algorithm_3_digests.create_update_with_dominant_factors,
         "common-permutation": test_algorithm_3_digests.create_reordered_update,
@@ -125,7 +125,11 @@ def summarize_case(name, thread_count=1):
     }
     create = factories.get(name, test_algorithm_3_digests.create_update_with_feature_map)
     with patch.object(cases, "create_update", create_quantized_update if "quantized" in name else create):
-        result, _ = cases.merge_case(CASES[name], 4, thread_count)
+        return cases.merge_case(CASES[name], algorithm_version, thread_count)[0]
+
+
+def summarize_case(name, thread_count=1):
+    result = merge_case(name, 4, thread_count)
     side_digests = {kind: file.digest[:12] for kind, file in result.side_outputs.items()}
     return f"{result.model_digest[:12]} {side_digests} {result.objective!r} {result.unaligned_objective!r}"
 

@@ -24,6 +24,15 @@ def summarize_merge(directory, case):
     return result, {"model": result.model_digest, **digests, "objectives": objectives}
 
 
+def summarize_cases(directory, algorithm_version):
+    """Merge the cases in ``directory`` with ``algorithm_version``, and return their summaries by name."""
+    cases = json.loads(Path(directory, "cases.json").read_text())
+    return {
+        name: summarize_merge(Path(directory), case | {"algorithm_version": algorithm_version})[1]
+        for name, case in cases.items()
+    }
+
+
 def list_changed_cases(directory):
     """Return the names of the cases in ``directory`` that differ from their stored digests."""
     cases = json.loads(Path(directory, "cases.json").read_text())
