@@ -48,6 +48,7 @@ def test_case_matches_the_committed_summary(name):
     assert summarize_case(name, thread_count=2) == json.loads(GOLDEN_PATH.read_text())[name]
 
 
+@pytest.mark.timeout(1800)  # With an empty cache, it compiles nearly every kernel.
 def test_other_cpu_target_matches_the_committed_summaries():
     run_on_other_target(test_case_matches_the_committed_summary, [*CASES, "late-permuted", "quantized-late"])
 
