@@ -43,8 +43,8 @@ After a rollback the header stays necessary: only the member can add noise witho
 | `partial_partition_coordinator` | The same; the round published after 17 s. | `test_coordinator_that_is_cut_off_from_an_old_base_resigns` |
 | `prune_then_withdrawal` | The same. | `test_round_publishes_after_a_rollback_to_a_version_whose_inputs_are_deleted` |
 | `carried_update_rejected_by_norm` | The same. Adapted to an update that arrives four rounds late; it is included, with a weight factor of 1/8. | `test_a_late_input_may_have_the_large_features_of_its_own_base`, `test_a_late_input_is_compared_with_its_own_base` |
-| `objective_is_not_the_published_models` | It computes algorithm 3's J, on which the model scored 1.79 times the minimum on e04062f. [J now includes the extrapolation](../design/auditable-objective.md). | `test_every_reported_objective_is_that_of_the_manual` |
-| `frozen_weight_bias_objective` | Each bias element has one contributor and keeps the base's value. J reads the inputs that way, and is 0; on the uploaded values it is 18.9 against 3.3. | `test_row_that_one_member_changed_keeps_the_base_and_affects_nothing` |
+| `objective_is_not_the_published_models` | It computes algorithm 3's J, on which the model scored 1.79 times the minimum on e04062f. [J now includes the extrapolation](../design/auditable-objective.md). A copy [for algorithm 5](../design/objective-on-uploads.md#two-earlier-reproductions) still fails, at 1.48 times the minimum. | `test_every_reported_objective_is_that_of_the_manual` |
+| `frozen_weight_bias_objective` | Each bias element has one contributor and keeps the base's value. J reads the inputs that way, and is 0; on the uploaded values it is 18.9 against 3.3. A copy [with three contributors](../design/objective-on-uploads.md#two-earlier-reproductions) passes. | `test_row_that_one_member_changed_keeps_the_base_and_affects_nothing` |
 | `gloo_group_uses_loopback` | It lacks `sharding=`. Adapted. | `test_ranks_on_several_machines_do_not_wait_on_loopback_addresses` |
 | `ddp_iterable_uses_rank0_shards` | The same. Adapted. | `test_update_counts_each_sample_of_two_ranks_once` |
 | `withdrawn_round_differencing` | It reads 8-bit changes as weights, and expects the classifier in the mean step. Adapted. | `test_no_combination_of_downloads_reveals_more_than_a_merge_of_three` |

@@ -101,6 +101,16 @@ The README's larger tasks were not run. A merge of 20 inputs with three layers o
 One of 6 inputs with 40,000 classes and 768 features took 41.7 to 42.9, and 42.1 to 43.1. A merge without a base pools the class statistics twice, and an audit runs
 the classifier's tasks again for each scored model; neither was timed.
 
+### Two earlier reproductions
+
+Copies of [two independent scripts](../bugs/reproductions-after-0314fa8.md) were adapted to this objective, with their original tolerances. Neither uses the merge's code for J.
+
+| Script | Adaptation | Result |
+| --- | --- | --- |
+| `objective_is_not_the_published_models` | J gains the step and the base's term. The diagonal control omits the classifier, which is now fitted too. The plain mean is recomputed beside the minimum. | The reported values are the recomputed ones: 7.5004 for the version and 7.7691 for the plain mean. **It still fails** its comparison with the minimum, 5.0724: the ratio is 1.48, and the limit 1.01. The control passes, at the minimum. |
+| `frozen_weight_bias_objective` | Twelve members give each bias element three contributors. The dampings no longer depend on the accuracy gain. The manifest's `objective` must also be the recomputed one. | It passes on a cluster, as does its control. The version has the minimum, 1.3552; the unweighted mean has 7.8690. |
+| The same, with its original four members | The bias must be withheld openly. | It passes. The bias keeps the base's bits, the manifest has `rare_change` without the tensor's name, and each member's upload names the tensor. |
+
 ## What remains
 
 - The baseline is the plain mean, not the minimum of J₀. In one small MLP the version scored 7.50, the plain mean 7.77 and that minimum 5.07. Publishing the minimum would drop E, at the cost in the first table.
