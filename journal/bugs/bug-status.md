@@ -64,7 +64,7 @@
 | --- | --- |
 | A new class displaces a look-alike without samples | `tests/merge/classifier/test_new_classes.py::test_new_class_takes_at_most_half_of_the_accuracy_of_a_nearly_identical_class` |
 | [New classes displace an unrelated class of a small catalog](new-class-takes-unrelated-samples.md) | `tests/known_issues/test_catalog_changes.py::test_new_classes_cost_no_unrelated_class_of_a_small_catalog_half_of_its_samples` |
-| [The protection of old classes lowers a new class's recall](new-class-takes-unrelated-samples.md) | No test. The journal has the measurements. |
+| [The protection of old classes lowers a new class's recall](new-class-takes-unrelated-samples.md) | `tests/known_issues/test_catalog_changes.py::test_new_classes_of_an_underconfident_head_have_a_recall_of_75_percent` |
 | A trained backbone forgets absent classes | `tests/torch/test_partial_rounds.py::test_ten_rounds_of_a_trained_backbone_keep_the_absent_classes_of_a_cosine_head` |
 | [A linear head loses well-separated absent classes](absent-classes-leave-margin-unused.md) | `tests/torch/test_partial_rounds.py::test_trained_backbone_keeps_well_separated_absent_classes_of_a_linear_head` |
 | Absent look-alikes at the centre of the features lose their predictions | `tests/merge/classifier/test_placeholders.py::test_absent_look_alikes_at_the_center_of_the_features_keep_their_accuracy` |
@@ -72,7 +72,7 @@
 | Classes without samples shorten the step | `tests/known_issues/test_partial_training.py::test_members_that_stock_a_third_of_a_trained_initial_model_get_a_quarter_of_their_change` |
 | With a bias, a restored class's first training is discarded | `tests/known_issues/test_averaged_heads.py::test_training_of_a_restored_class_enters_its_first_version` |
 | [A frozen cosine head on signed features predicts a retired class](frozen-cosine-head-predicts-retired.md) | `tests/known_issues/test_catalog_changes.py::test_frozen_cosine_head_on_signed_features_predicts_no_retired_class` |
-| A cosine head predicts a retired class for an unknown input | No test. Every unit row is the best one for some features, but no input of the tests has those. |
+| A cosine head predicts a retired class for an unknown input | `tests/known_issues/test_catalog_changes.py::test_cosine_head_without_class_statistics_predicts_no_retired_class`. In a fitted head, no input of the tests has the features that select a retired row. |
 | An averaged head loses an absent member's classes | `tests/known_issues/test_averaged_heads.py::test_exclusive_classes_under_a_batch_norm_of_the_logits_lose_at_most_five_points_in_an_absence` |
 
 ### Privacy costs accuracy

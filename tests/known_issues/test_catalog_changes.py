@@ -2,6 +2,7 @@
 
 from functools import partial
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -9,7 +10,7 @@ from torch import nn
 from benchmarks import class_coverage
 from benchmarks.class_coverage import CoverageFederation, select_classes, train_base
 from benchmarks.heads.models import CosineHead
-from fedmerge import merge_updates
+from fedmerge import Update, merge_updates
 from fedmerge.torch import load_model
 from tests.known_issues.support import PromiseViolationError, check_promise
 from tests.support.pretrained_federation import FEATURE_COUNT, PretrainedFederation
@@ -82,3 +83,34 @@ def check_frozen_head_after_retirement(task):
     inputs = torch.cat([task.draw_samples(len(CATALOG))[0], torch.randn(3000, 24)])
     count = (task.model(inputs).argmax(dim=1) < 4).sum().item()
     check_promise(count == 0, f"{count} of {len(inputs)} predictions are retired classes.")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="A cosine head normalises the retired row, a mean."
+)
+def test_cosine_head_without_class_statistics_predicts_no_retired_class():
+    task = SeparatedClasses(0)
+    base, _ = task.run_round(task.spec)
+    spec, updates = task.spec.replace_retired_classes(CATALOG[:4]), []
+    for update in (task._train_update(spec, len(CATALOG)) for _ in range(3)):
+        fisher = {name: np.ones_like(array) for name, array in update.tensors.items()}
+        updates.append(Update.from_arrays(update.tensors, fisher, update.sample_count, class_names=CATALOG))
+    load_model(task.model, merge_updates(spec, updates, base_model=base, thread_count=1).tensors)
+    count = (task.model(torch.randn(3000, 24)).argmax(dim=1) < 4).sum().item()
+    check_promise(count == 0, f"{count} of 3000 predictions are retired classes.")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="The base's confidence limits a new class's recall."
+)
+def test_new_classes_of_an_underconfident_head_have_a_recall_of_75_percent():
+    """The old classes are well separated. Without their protection, the new ones have about 87%."""
+    torch.set_num_threads(1)
+    old_classes, new_classes = select_classes("new")
+    federation = CoverageFederation("spectrum", "cosine", seed=201)
+    train_base(federation, old_classes, is_pretrained=False)
+    federation.run_round(new_classes)
+    accuracies = federation.measure_classes(federation.start.model)
+    assert accuracies[old_classes].mean() > 95
+    recall = accuracies[new_classes].mean().item()
+    check_promise(recall >= 75, f"The new classes have a recall of {recall:.0f}%.")
