@@ -116,7 +116,7 @@ Six cases that only the manual's other pages mentioned became open bugs too: A50
 | A87 | A media error under a result file kills the node | Open | `tests/known_issues/test_slow_nodes.py::test_unreadable_page_of_a_result_file_does_not_kill_the_process` |
 | A89 | An upgrade from 0.1.0 or 0.2.0 has an outage | Limit; not verified | It was not listed. Those nodes cannot serve beside later ones. The resumed coordinator of 0.1.0 was not examined. |
 | A90 | Two reproductions failed once under load | Not verified | Neither recurred, and neither cause is known. |
-| A91 | The objective holds the merge's own output | Fixed; open | `tests/known_issues/test_objective.py::test_version_scores_no_worse_on_the_uploaded_weights_than_their_importance_weighted_mean`, `tests/known_issues/test_objective.py::test_objective_of_a_model_does_not_depend_on_the_fitted_classifier`. Withheld rows are A16. The tolerance, which was listed as a limit: `tests/known_issues/test_unnoticed_differences.py::test_classifier_that_loses_five_points_has_a_higher_objective` |
+| A91 | The objective holds the merge's own output | Fixed; open | `tests/known_issues/test_objective.py::test_version_scores_no_worse_on_the_uploaded_weights_than_their_importance_weighted_mean`, `tests/known_issues/test_objective.py::test_objective_of_a_model_does_not_depend_on_the_fitted_classifier`. Withheld rows are A16. Not the minimum: `tests/known_issues/test_objective.py::test_version_with_kronecker_importance_has_a_lower_objective_than_its_perturbations`. The tolerance, which was listed as a limit: `tests/known_issues/test_unnoticed_differences.py::test_classifier_that_loses_five_points_has_a_higher_objective` |
 | A92 | Algorithms 1 to 3 cannot score another model | Limit | Released algorithms are frozen. |
 | A93 | ARM is untested; algorithm 2 has two signs of zero | Limit; not verified | Its manifests do not record the CPU type. No ARM machine was available. |
 | A94 | Images stay below pooled training | Missed target | `benchmarks.quality` measures it. |

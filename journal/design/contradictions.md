@@ -23,7 +23,7 @@ the [open bug](../bugs/bug-status.md#open-bugs). None of those had a fix that wa
 | Version numbers never recur. | They can after a restore. | They recur only if every record of them is lost and the clock is behind. | A [limit](../bugs/outdated-logs-look-current.md#what-remains), which security.md now names. |
 | Deletions cannot be undone. | `--undo-revocations` brings the data back. | It needs an earlier backup with its chunks. | deletion.md says so. |
 | Five hosts hold three replicas. | Two in a grown or upgraded cluster. | The count is stored at the creation. | The guide now has the rule of zones.md. Promise 1 needs two. |
-| No version predicts a retired class. | A cosine head can. | It can with signed features, or for an unknown input. | Open bugs, which both pages link. The second has no test. |
+| No version predicts a retired class. | A cosine head can. | It can with signed features, or for an unknown input. | Open bugs, which both pages link. |
 | Units match in any stored order. | Not always. | A quarter of one seed's predictions change. | An open bug. The changelog links the exceptions. |
 | A removal never leaves a round short of its quorum. | An alert says that removals have. | The removal is refused or lowers the quorum, but counts a removed member's accepted upload. That upload can be rejected later. | The alert's runbook names that cause. |
 | Without an intact replica, the round waits. | The upload is rejected after 30 s. | It is rejected if every node answers and the others make a quorum. | guarantees.md has both cases. |
