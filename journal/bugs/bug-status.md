@@ -129,6 +129,7 @@
 | `open` can fail during an export | `tests/client/test_file_switch.py::test_open_that_is_preempted_until_the_export_ends_resolves_its_link` |
 | A script's own `state_dict` has the catalog's rows | `tests/integrations/test_row_order.py::test_state_dictionary_of_a_member_with_a_part_of_the_catalog_follows_its_labels` |
 | [An early or unrecorded checkpoint is overwritten silently](checkpoint-overwritten-by-start-round.md) | `tests/torch/test_member_checkpoints.py::test_unrecorded_checkpoint_that_start_round_overwrites_warns` |
+| [A checkpoint without running statistics is accepted](adapter-checkpoint-omits-buffers.md) | `tests/torch/test_member_checkpoints.py::test_model_checkpoint_without_its_running_statistics_is_refused` |
 | [A rejection that SDK 0.4.0 has handled leaves no record](rejected-training-of-earlier-release.md) | `tests/torch/test_member_lifecycle.py::test_checkpoint_of_a_rejection_that_an_earlier_release_has_handled_is_refused` |
 
 ### Secrets in the metadata

@@ -13,7 +13,7 @@ name only as many labels as it has logits. Bare tensors pass `unpack_batch` as p
 `validation_loader`. An export without a measurement keeps a threshold of the same model file.
 
 **Cost.** While no version is approved, `compare_versions` makes two more passes. An oversampled data set that does not expose its labels is
-sampled twice. Personalisation still uses the sampler's prior, because it trains on the sampler's batches.
+sampled twice. Personalisation was [fixed later](personalization-uses-sampler-prior.md).
 
 **Tests.** `test_comparison_has_the_deployed_model_and_no_removed_version`,
 `test_scores_have_the_class_prior_of_the_data_set_and_not_of_the_sampler` and

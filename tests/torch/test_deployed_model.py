@@ -13,7 +13,8 @@ import fedmerge.torch
 from fedmerge.client.connection import Endpoint
 from fedmerge.errors import RateLimitedError, UnavailableError
 from fedmerge.torch import Member
-from fedmerge.torch.recipe import compute_log_prior
+from fedmerge.torch.personalization import classifier, fine_tuning
+from fedmerge.torch.recipe import compute_log_prior, compute_loss
 from tests.support.commands import assert_command_fails, run_json_command
 from tests.support.waiting import wait_until
 from tests.torch.test_member import CENTERS, CLASS_NAMES, Alliance, create_batches, create_model
@@ -169,6 +170,25 @@ def test_scores_have_the_class_prior_of_the_data_set_and_not_of_the_sampler(alli
     member.load_version(1)
     expected = ((model(inputs) + compute_log_prior(counts)).argmax(dim=1) == labels).double().mean()
     assert member.compare_versions([1]).versions[1].score == expected
+
+
+def test_personalized_model_has_the_class_prior_of_the_data_set_and_not_of_the_sampler(alliance, monkeypatch):
+    def record_batch_prior(logits, labels, log_prior, **options):
+        batch_priors.append(log_prior.softmax(dim=0))
+        return compute_loss(logits, labels, log_prior, **options)
+
+    batch_priors = []
+    monkeypatch.setattr(fine_tuning, "compute_loss", record_batch_prior)
+    monkeypatch.setattr(classifier, "_MAX_CORRECTION_SIZE", 0)  # As for a large data set.
+    generator, labels = torch.Generator().manual_seed(0), (torch.arange(1000) % 20 - 16).clamp(min=0)
+    inputs, counts = CENTERS[labels] + 6 * torch.randn(1000, 6, generator=generator), labels.bincount()
+    sampler = WeightedRandomSampler(1 / counts[labels], 1000, generator=generator)
+    loader, model = DataLoader(TensorDataset(inputs, labels), 50, sampler=sampler), create_model()
+    member = Member(alliance.paths[0], model, loader, class_names=CLASS_NAMES)
+    member.load_version(1, personalize=True)
+    accuracy = (model(inputs).argmax(dim=1) == labels).double().mean()
+    assert accuracy > 0.8  # The most frequent class has 85% of the samples.
+    assert 0.15 < torch.stack(batch_priors).min() < torch.stack(batch_priors).max() < 0.35
 
 
 def test_threshold_is_measured_on_prepared_inputs_and_stays_with_its_model(alliance, tmp_path):

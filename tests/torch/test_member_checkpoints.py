@@ -195,6 +195,27 @@ def test_partially_loaded_model_checkpoint_is_refused(federation):
     process.load_checkpoint(checkpoint).train_batches(BATCHES[:1]).finish_round()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only parameters are compared.")
+def test_model_checkpoint_without_its_running_statistics_is_refused(create_federation, tmp_path):
+    def create_normalized_model():
+        return create_model().insert(1, torch.nn.BatchNorm1d(12))
+
+    def start_process():
+        member = fedmerge.torch.Member(path, create_normalized_model(), BATCHES, class_names=CLASS_NAMES)
+        member.start_round()
+        member.attach_optimizer(optimizer := torch.optim.AdamW(member.model.parameters(), 0.01))
+        return member, optimizer
+
+    path = CatalogFederation(create_federation, tmp_path, create_normalized_model()).paths[0]
+    first, optimizer = start_process()
+    train_batches(first, first.model, optimizer, BATCHES)
+    parameters, optimizer_state = dict(first.model.named_parameters()), optimizer.state_dict()
+    second, optimizer = start_process()
+    second.model.load_state_dict(parameters, strict=False)
+    optimizer.load_state_dict(optimizer_state)
+    assert_checkpoint_is_refused("running_mean", second.finish_round)
+
+
 @pytest.mark.parametrize("learning_rate", [0.0, 1e-6])
 def test_checkpoint_may_hold_parameters_that_training_or_rounding_left_unchanged(federation, learning_rate):
     def start_process():

@@ -105,7 +105,7 @@ class MemberCallback(TrainerCallback):
         )
         checkpoint = self._round.start_round(holders, requested, find_checkpoint)
         self._files.convert_saved_models()
-        with self._files.mark_checkpoints():
+        with self._files.mark_checkpoints(), self._files.restore_buffers():
             output = train(checkpoint, *args, **kwargs)
         try:
             self._round.end_training(self._describe_interruption())

@@ -15,6 +15,7 @@ from typing import Any
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
+from fedmerge.integrations.adapter_buffers import load_buffers, save_buffers
 from fedmerge.integrations.label_rows import find_label_order
 from fedmerge.integrations.pretrained_files import (
     convert_pretrained_files,
@@ -76,6 +77,26 @@ class TrainerFiles:
         with replace_attribute(self._trainer, "_save_checkpoint", save_checkpoint):
             yield
 
+    @contextmanager
+    def restore_buffers(self) -> Iterator[None]:
+        """Load the file of ``save_buffers`` with the checkpoint to resume from, and with the best one."""
+        trainer = self._trainer
+        load_checkpoint, load_best_model = trainer._load_from_checkpoint, trainer._load_best_model
+
+        def load_checkpoint_with_buffers(directory: str, *args: Any, **options: Any) -> None:
+            load_checkpoint(directory, *args, **options)
+            load_buffers(trainer.model, Path(directory))
+
+        def load_best_model_with_buffers() -> None:
+            load_best_model()
+            load_buffers(trainer.model, Path(trainer.state.best_model_checkpoint))
+
+        with (
+            replace_attribute(trainer, "_load_from_checkpoint", load_checkpoint_with_buffers),
+            replace_attribute(trainer, "_load_best_model", load_best_model_with_buffers),
+        ):
+            yield
+
     def _get_directory(self, step: int | None) -> Path:
         return Path(self._trainer.args.output_dir, f"{PREFIX_CHECKPOINT_DIR}-{step}")
 
@@ -87,6 +108,7 @@ class TrainerFiles:
             directory.mkdir(parents=True, exist_ok=True)
             (directory / TRAINER_STATE_NAME).unlink(missing_ok=True)  # An earlier round may have saved here.
             (directory / _ROUND_FILE_NAME).write_text(current.training_name)
+            save_buffers(self._trainer.model, directory)
             self._rotate_earlier_checkpoints(current.training_name)
         with ExitStack() as stack:
             stack.callback(is_saving_checkpoint.reset, is_saving_checkpoint.set(True))

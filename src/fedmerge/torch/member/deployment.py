@@ -130,6 +130,7 @@ class Deployment:
                 self._reviewer.validation_loader,
                 self._source.unpack_batch,
                 mapping,
+                self._training.compute_scoring_prior,
                 self._trainer.compute_log_prior,
             )
         return arrays

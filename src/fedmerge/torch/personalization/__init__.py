@@ -39,12 +39,17 @@ def personalize_model(
     unpack_batch: BatchUnpacker | None,
     mapping: ClassMapping | None,
     compute_prior: PriorFunction,
+    compute_batch_prior: PriorFunction | None = None,
 ) -> ModelArrays:
-    """Return the personalised tensors of ``model``, which stays unchanged."""
+    """Return the personalised tensors of ``model``, which stays unchanged.
+
+    ``compute_prior`` describes the data set, and ``compute_batch_prior`` the batches if a sampler differs.
+    """
     if spec.classifier is None:
         raise InvalidInputError("no_classifier", f"personalize needs a classifier. {CLASSIFIER_HINT}")
     screen = SampleScreen(BatchSizeLimit())
-    arguments = model, spec, loader, validation_loader, unpack_batch, mapping, compute_prior
+    prior_functions = compute_prior, compute_batch_prior or compute_prior
+    arguments = model, spec, loader, validation_loader, unpack_batch, mapping, prior_functions
     return screen.run_attempts(partial(_fit_model, *arguments, screen), "samples")
 
 
@@ -55,7 +60,7 @@ def _fit_model(
     validation_loader: Iterable[Any] | None,
     unpack_batch: BatchUnpacker | None,
     mapping: ClassMapping | None,
-    compute_prior: PriorFunction,
+    prior_functions: tuple[PriorFunction, PriorFunction],
     screen: SampleScreen,
 ) -> ModelArrays:
     head = spec.classifier_head
@@ -65,15 +70,16 @@ def _fit_model(
         # A forward pass may change tensors, so they are copied before the first one.
         values = {name: tensors[name].detach().clone() for name in names.values()}
         weight = values[head.weight]
-        log_prior = include_unknown_classes(compute_prior(mapping, weight.shape[head.class_axis])).to(
-            weight.device
+        log_prior, batch_log_prior = (
+            include_unknown_classes(compute_prior(mapping, weight.shape[head.class_axis])).to(weight.device)
+            for compute_prior in prior_functions
         )
         data = MemberData(root, loader, validation_loader, unpack_batch, mapping, screen)
         published = dict(values)
         if validation_loader is None and data.held_out:
             function = measure_head(root, spec, published, data.held_out[0].inputs)
             data.exclude_near_copies(lambda batch: function.compute_features(root, batch, published)[0])
-        values |= fine_tune_model(data, log_prior, head.tensor_names)
+        values |= fine_tune_model(data, log_prior, batch_log_prior, head.tensor_names)
         inputs = spec.head and next(data.draw_batches(2)).inputs
         fit = fit_classifier(data, values, measure_head(root, spec, values, inputs), log_prior)
         matrix = fit.matrix

@@ -22,9 +22,12 @@ _MIN_ROOT_MEAN_SQUARE = 0.01
 
 
 def fine_tune_model(
-    data: MemberData, log_prior: Tensor, classifier_names: Collection[str]
+    data: MemberData, log_prior: Tensor, batch_log_prior: Tensor, classifier_names: Collection[str]
 ) -> dict[str, Tensor]:
-    """Return the changed parameters by name; none unless they improve the held-out result."""
+    """Return the changed parameters by name; none unless they improve the held-out result.
+
+    ``log_prior`` is that of the held-out samples, and ``batch_log_prior`` that of the training batches.
+    """
     originals = {
         name: parameter
         for name, parameter in data.root.named_parameters()
@@ -42,7 +45,7 @@ def fine_tune_model(
     initial_result = evaluate_parameters({})
     best_rate, best_trial, last_loss = None, {}, float("inf")
     for rate in _RELATIVE_RATES:
-        trial = _train_parameters(data, originals, log_prior, rate, is_trial=True)
+        trial = _train_parameters(data, originals, batch_log_prior, rate, is_trial=True)
         result = evaluate_parameters(trial)
         if not result.loss < last_loss:
             break
@@ -51,7 +54,7 @@ def fine_tune_model(
         last_loss = result.loss
     if best_rate is None:
         return {}
-    final = _train_parameters(data, originals, log_prior, best_rate, is_trial=False)
+    final = _train_parameters(data, originals, batch_log_prior, best_rate, is_trial=False)
     return final if evaluate_parameters(final).improves_on(initial_result) else best_trial
 
 
