@@ -6,7 +6,7 @@
 
 **Cause.** Every `OSError` but ENOENT counted as an outage of the whole archive.
 
-**Fix.** A chunk's file, or the first file of a snapshot, counts as damaged if two reads fail and the identity is readable after each. A timeout remains an outage. `verify` also reports an unreadable segment, and the archiver then writes a new snapshot. In a restore, such a segment remains an error, so a transient fault truncates no metadata.
+**Fix.** A chunk's file, or the first file of a snapshot, counts as damaged if two reads fail and the identity is readable after each. A timeout remains an outage. `verify` also reports an unreadable segment, and the archiver then writes a new snapshot. In a restore, such a segment remains an error, so a transient fault truncates no metadata. A [narrower rule](throttling-reported-as-damage.md) has since replaced this one.
 
 **Cost.** During an outage, a failed read of a chunk is followed by one read of the identity.
 

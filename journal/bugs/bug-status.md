@@ -19,8 +19,6 @@
 | --- | --- |
 | Offloaded inputs have one copy | `tests/known_issues/test_lost_data.py::test_offloaded_input_survives_the_damage_of_one_file` |
 | Only the archive has an offloaded input's descriptor | `tests/known_issues/test_lost_data.py::test_inputs_that_nodes_have_are_available_after_the_archive_is_abandoned` |
-| [A damaged archive file releases intact replicas](finds-at-47b5d140.md) | `tests/known_issues/test_archive_reads.py::test_nodes_keep_the_replicas_of_a_truncated_archive_file` |
-| [Throttling is reported as damage](finds-at-47b5d140.md) | `tests/known_issues/test_archive_reads.py::test_throttled_read_is_no_damage` |
 | An archived segment has one file | `tests/known_issues/test_archived_metadata.py::test_archived_changes_survive_the_damage_of_one_segment_file` |
 
 ### Recovery without proof of the latest state
@@ -30,8 +28,6 @@
 | Outdated images of whole machines look current | `tests/recovery/test_diverged_sources.py::test_logs_from_outdated_images_of_whole_machines_prove_nothing` |
 | A restore counts on an archive that it cannot read | `tests/known_issues/test_lost_data.py::test_restore_does_not_count_on_the_chunks_of_a_lost_archive` |
 | A restore waits only two minutes for a voter | `tests/recovery/test_diverged_sources.py::test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored` |
-| [An unreadable segment hides a later archive](finds-at-47b5d140.md) | `tests/known_issues/test_archive_reads.py::test_later_segments_refute_a_state_also_if_they_are_unreadable` |
-| [An unconfirmed commit refutes complete logs](finds-at-47b5d140.md) | No test. The file has its reproduction. |
 | [Evidence calls a cancelled upload lost before the first version](evidence-misjudges-receipts.md) | `tests/known_issues/test_archived_metadata.py::test_evidence_does_not_call_a_cancelled_upload_lost_before_the_first_version` |
 
 ### Faults that the objective does not show
@@ -201,6 +197,13 @@ Missed targets and untested cases are no limits. [docs/known-issues.md](../../do
 Each file names its tests. A case that remains is among the open bugs.
 
 - [Abandoning the archive deleted the last replicas](abandoned-archive-deletes-replicas.md)
+- [An unreadable segment hid a later archive](unreadable-segment-hides-later-archive.md)
+- [The mark of an unconfirmed commit refuted complete logs](unconfirmed-commit-refutes-complete-logs.md)
+- [Nodes deleted intact replicas of a damaged archive file](damaged-archive-releases-replicas.md)
+- [Throttling was reported as damage](throttling-reported-as-damage.md)
+- [With an absent node, a restore onto older disks deleted their only models](absent-node-hides-removed-models.md)
+- [Chunks below an empty mount point counted as archived](unmounted-archive-loses-chunks.md)
+- [A restore from a disabled archive crashed](disabled-archive-is-unrestorable.md)
 - [Each catalog change in a round added a whole catalog to the merge](catalog-changes-multiply-merge-memory.md)
 - [One federation's error stopped the cleanup of the others](cleanup-error-stops-other-federations.md)
 - [A copy of a merged update entered the next merge](copy-enters-a-later-merge.md)

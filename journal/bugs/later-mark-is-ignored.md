@@ -11,6 +11,6 @@
 A new test then showed a false alarm: a node that logged the last commit late had a later position with the same content, because lease renewals raise the revision. That
 restore cancelled the open round. A mark now has the revision of the last written record itself (`test_mark_of_a_node_that_logged_the_last_commit_late_refutes_nothing`).
 
-**Cost.** An unconfirmed commit after an idle time, in only the lost log, now makes the recovery incomplete, which suspends the tokens and cancels the open round.
+**Cost.** An unconfirmed commit after an idle time made the recovery incomplete, so a [confirmed revision](unconfirmed-commit-refutes-complete-logs.md) has replaced the 2 s.
 
 **Test.** `tests/recovery/test_diverged_sources.py::test_mark_of_a_node_without_a_log_shows_that_the_other_logs_are_outdated`.

@@ -6,10 +6,11 @@
 
 **Cause.** A node released an offloaded replica unless the archive was paused, and a complete recovery does not pause it. The verification that preceded the offloading could have any age.
 
-**Fix.** A node releases replicas only if it has recently read the archive's identity, and a listing of the object has every chunk. It does not read the chunks again, so damage after the offloading is still for `verify` to find.
+**Fix.** A node releases replicas only if it has recently read the archive's identity, and a listing of the object has every chunk. A [later fix](damaged-archive-releases-replicas.md) also reads the chunks again.
 
 **Cost.** One listing for each offloaded object on each holder, repeated in each maintenance pass while the archive lacks a chunk. A node that cannot read the archive keeps its replicas. The time was not measured.
 
 **Test.** `tests/archive/test_unreadable_archive.py::test_nodes_keep_offloaded_replicas_while_the_archive_lacks_them`.
 
-**Open.** Offloading writes an input's descriptor only to the archive, so the kept replicas of an input do not suffice for a replay.
+**Open.** Offloading writes an input's descriptor only to the archive, so the kept replicas of an input do not suffice for a replay. No small fix exists: keeping the descriptors
+in the metadata costs [hundreds of megabytes a year](../design/archive.md#descriptors-of-offloaded-inputs), and the nodes keep no replica of the descriptor's chunk.

@@ -7,11 +7,11 @@ import pytest
 from fedmerge.archive import segments
 from fedmerge.archive.backend import DirectoryBackend
 from fedmerge.archive.files import Archive, Identity
-from fedmerge.archive.records import ArchiveRecord
+from fedmerge.archive.records import ARCHIVE_KEY, ArchiveRecord
 from fedmerge.errors import UnavailableError
 from fedmerge.metadata.snapshots import Epoch
 from fedmerge.metadata.sqlite import SqliteStore, create_database
-from fedmerge.metadata.store import Put
+from fedmerge.metadata.store import Delete, Put
 from fedmerge.node.archive.log_shipping import LogShipper
 from fedmerge.protocol.archive_messages import ArchiveSettings
 
@@ -36,6 +36,7 @@ async def shipping(directory_url, tmp_path):
         await archive.prepare_location()
         await archive.write_identity(record.identity)
         async with SqliteStore(tmp_path / "metadata.sqlite") as store:
+            await store.commit([], [Put(ARCHIVE_KEY.path, ARCHIVE_KEY.encode_record(record))])
             shipper = LogShipper(store, archive, record, 0, lambda: 1.0, lambda _: False, skip_step)
             yield archive, shipper, ship_value
 
@@ -71,3 +72,21 @@ async def test_undeletable_segment_stops_no_shipping_and_is_reported(shipping, t
         await shipper.delete_superseded_files()
     path.rmdir()
     await shipper.delete_superseded_files()
+
+
+@pytest.mark.parametrize("is_snapshot", [False, True])
+@pytest.mark.parametrize("is_replaced", [False, True])
+async def test_commit_that_ends_the_archive_is_not_shipped(shipping, tmp_path, is_replaced, is_snapshot):
+    archive, _, ship_value = shipping
+    await ship_value(b"0")
+    record = (await segments.read_metadata(archive))[0].get_record(ARCHIVE_KEY)
+    other = record.model_copy(update={"settings": ArchiveSettings(url="file:///other", key="cd" * 32)})
+    write = (
+        Put(ARCHIVE_KEY.path, ARCHIVE_KEY.encode_record(other)) if is_replaced else Delete(ARCHIVE_KEY.path)
+    )
+    async with SqliteStore(tmp_path / "metadata.sqlite") as store:
+        await store.commit([], [write])
+    for _ in range(2):
+        with pytest.raises(UnavailableError, match="disabled or configured again"):
+            await ship_value(b"1", erases_old_values=is_snapshot)
+    assert (await segments.read_metadata(archive))[0].get_record(ARCHIVE_KEY) == record

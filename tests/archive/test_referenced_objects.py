@@ -9,7 +9,7 @@ import pytest
 
 from fedmerge.archive import segments
 from fedmerge.archive.files import Archive, Identity
-from fedmerge.archive.records import ArchiveRecord
+from fedmerge.archive.records import ARCHIVE_KEY, ArchiveRecord
 from fedmerge.client.archive import load_settings
 from fedmerge.errors import NotFoundError
 from fedmerge.metadata.backup_file import decode_backup
@@ -72,6 +72,7 @@ async def shipping(directory_url, tmp_path):
         await archive.prepare_location()
         await archive.write_identity(identity)
         async with SqliteStore(tmp_path / "metadata.sqlite") as store:
+            await store.commit([], [Put(ARCHIVE_KEY.path, ARCHIVE_KEY.encode_record(record))])
             shipper = LogShipper(
                 store, archive, record, 0, lambda: 1.0, uncopyable_ids.__contains__, skip_step
             )

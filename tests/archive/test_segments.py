@@ -11,6 +11,7 @@ from fedmerge.archive.backend import DirectoryBackend
 from fedmerge.archive.files import Archive
 from fedmerge.archive.segments import Segment, read_metadata, select_chain, write_segment
 from fedmerge.errors import IntegrityError, UnavailableError
+from fedmerge.metadata.snapshots import Epoch
 from fedmerge.metadata.store import Changes, Entry
 from fedmerge.protocol.archive_messages import ArchiveSettings
 
@@ -86,3 +87,28 @@ async def test_timeout_applies_to_each_page_of_a_listing(archive, tmp_path, monk
     monkeypatch.setattr(DirectoryBackend, "list_directory", list_slowly)
     monkeypatch.setattr(files, "_TIMEOUT_SECONDS", 2.9)
     assert (await archive.list_chunks()).paths == {f"{object_id}/0" for object_id in object_ids}
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("is_during_write", [False, True])
+async def test_write_of_a_chunk_to_an_empty_mount_point_fails(
+    archive, tmp_path, monkeypatch, is_during_write
+):
+    def unmount_volume():
+        directory.rename(tmp_path / "volume")
+        directory.mkdir()
+
+    def unmount_and_write(backend, name, content):
+        unmount_volume()
+        write_file(backend, name, content)
+
+    directory, write_file = tmp_path / "off site", DirectoryBackend.write_file
+    await archive.prepare_location()
+    await archive.write_identity(files.Identity(archive_id="a", epoch=Epoch()))
+    if is_during_write:
+        monkeypatch.setattr(DirectoryBackend, "write_file", unmount_and_write)
+    else:
+        unmount_volume()
+    with pytest.raises(UnavailableError, match="has no file identity"):
+        await archive.write_file("objects/upload/0", b"chunk")
+    assert is_during_write or not list(directory.iterdir())

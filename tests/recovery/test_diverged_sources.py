@@ -12,10 +12,13 @@ from fedmerge.cluster.etcd import creation
 from fedmerge.cluster.recovery import restore
 from fedmerge.errors import ConflictError
 from fedmerge.metadata.backup_file import decode_backup, encode_backup
+from fedmerge.metadata.store import Put
 from fedmerge.node.commit_log.high_water_mark import read_mark, write_mark
+from fedmerge.node.commit_log.peers import read_intact_log
 from tests.archive.support import destroy_all_disks, run_archive_command, wait_until_archived
 from tests.end_to_end.test_deletion import list_keys
 from tests.end_to_end.test_history_pages import ROUND_COUNT
+from tests.support.cluster import wait_until_stopped
 from tests.support.commands import assert_command_fails
 from tests.support.federations import start_federation
 from tests.support.restores import (
@@ -177,16 +180,64 @@ def test_version_in_the_log_of_a_voter_that_starts_slowly_is_restored(start_clus
     assert version.number in [item.version for item in federation.operator.list_versions()]
 
 
+def wait_for_confirmed_mark(config, after_revision):
+    return wait_until(
+        lambda: (mark := read_mark(config)) and mark.confirmed_revision > after_revision and mark,
+        f"a mark with a confirmed_revision above {after_revision}",
+    )
+
+
+def commit_record(config):
+    """Return the revision of a commit that no node has answered for, and so none has confirmed."""
+
+    async def commit_write():
+        async with config.create_store() as store:
+            await store.commit([], [Put("test/record", b"value")])
+            return (await store.get_confirmed("test/record")).revision
+
+    return asyncio.run(commit_write())
+
+
+def test_mark_of_an_unconfirmed_commit_refutes_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    federation, config = start_federation(cluster, tmp_path, 3), cluster.nodes["node-3"].config
+    client = federation.clients["member-00"]
+    receipt = client.upload(federation.create_update(0))
+    for name in ("node-1", "node-2"):
+        (process := psutil.Process(cluster.nodes[name].pid)).suspend()  # Its etcd member keeps voting.
+        wait_until_stopped(process)
+    time.sleep(3)  # The age of the other logs is no evidence of a confirmation.
+    revision = commit_record(config)
+    wait_until(lambda: (mark := read_mark(config)) and mark.position[1] >= revision, "a later mark")
+    cluster.kill(*cluster.nodes)
+    delete_commit_logs(cluster, "node-3")
+    assert restore_backup(cluster)["is_complete"]
+    assert client.get_upload(receipt).state == "accepted"
+
+
+def test_mark_is_confirmed_without_a_request_or_a_federation_and_survives_a_restart(start_cluster, tmp_path):
+    cluster = start_cluster(metadata="etcd")
+    config = cluster.nodes["node-3"].config
+    with revert_commit_logs(cluster, tmp_path, includes_marks=True):
+        revision = commit_record(config)
+        wait_for_confirmed_mark(config, revision - 1)
+        cluster.restart("node-3")
+        mark = wait_until(lambda: read_mark(config), "a mark")
+        assert mark.confirmed_revision >= revision
+    write_mark(config, mark)
+    delete_commit_logs(cluster, "node-3")
+    assert not restore_backup(cluster)["is_complete"]
+
+
 def test_mark_of_a_node_without_a_log_shows_that_the_other_logs_are_outdated(start_cluster, tmp_path):
     cluster = start_cluster(metadata="etcd")
     federation = start_federation(cluster, tmp_path, 3)
     wait_until_logged(cluster, federation.name)
     config = cluster.nodes["node-3"].config
     with revert_commit_logs(cluster, tmp_path, includes_marks=True):
-        time.sleep(3)  # An image's age must exceed the time for which a commit can be in only one log.
-        earlier = wait_until(lambda: read_mark(config), "a mark")
+        log = wait_until(lambda: read_intact_log(config), "a log")
         federation.operator.rotate_token("member-00", tmp_path / "new")
-        mark = wait_until(lambda: (item := read_mark(config)) and item.position > earlier.position and item)
+        mark = wait_for_confirmed_mark(config, log.snapshot.revision)
     write_mark(config, mark)
     delete_commit_logs(cluster, "node-3")
     assert not restore_backup(cluster)["is_complete"]

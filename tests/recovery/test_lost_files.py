@@ -7,12 +7,14 @@ import time
 import pytest
 
 from fedmerge import create_mlp_spec
+from fedmerge.cluster.etcd import creation
 from fedmerge.errors import ConflictError
 from fedmerge.metadata.store import Delete
+from fedmerge.rounds.removal.expiry import apply_retention
 from fedmerge.rounds.repository import Repository
 from fedmerge.rounds.retention import read_retention
 from fedmerge.rounds.versions import read_version
-from fedmerge.storage.object_index import OBJECT_PREFIX
+from fedmerge.storage.object_index import OBJECT_PREFIX, read_entry
 from tests.archive.support import list_alert_messages
 from tests.archive.test_offloading import download_digests, list_unavailable_models
 from tests.end_to_end.test_deletion import list_stored_ids
@@ -245,3 +247,37 @@ def test_restore_onto_older_disks_keeps_the_models_that_retention_has_removed_si
     restored = operator.get_version()
     assert download_digests(federation, [restored], tmp_path / "state") == [versions[1].model_digest]
     assert run_fine_tuning_round(federation).number == restored.number + 1
+
+
+def test_restore_keeps_a_removed_model_if_only_an_absent_node_can_have_later_ones(
+    start_cluster, tmp_path, monkeypatch
+):
+    async def read_holders(object_id):
+        async with cluster.nodes["node-1"].config.create_store() as store:
+            return (await read_entry(store, object_id)).stored_object.replicas[0]
+
+    async def apply_policy():
+        async with cluster.nodes["node-1"].config.create_store() as store:
+            await apply_retention(Repository(store, time.time), federation.name)
+
+    cluster = start_cluster(metadata="etcd")
+    federation = start_federation(cluster, tmp_path, max_rounds_per_week=100)
+    operator, version = federation.operator, federation.run_round()
+    back_up_disks(cluster, tmp_path)
+    for _ in range(6):
+        federation.run_round()
+    operator.change_retention(keep_inputs=1, keep_versions=5)
+    wait_until(lambda: 1 in list_removed_versions(federation), "the removal of version 1")
+    wait_until(lambda: not read_federation_retention(cluster, federation).has_undeleted_files, "the deletion")
+    object_id = read_object_ids(cluster, federation, 7)["model"]
+    wait_until(lambda: "node-3" in asyncio.run(read_holders(object_id)), "a replica on node-3")
+    for name in cluster.nodes:
+        cluster.restore_disk(name, tmp_path / name)
+    monkeypatch.setattr(creation, "_REPORT_TIMEOUT_SECONDS", 0)
+
+    report = restore_backup(cluster, names=("node-1", "node-2"))
+    assert report["is_complete"] and report["federations"][0]["last_kept_version"] > 1
+    asyncio.run(apply_policy())
+    assert not read_federation_retention(cluster, federation).is_removed(1)
+    restored = operator.roll_back(1, round_number=operator.get_status().round)
+    assert download_digests(federation, [restored], tmp_path / "state") == [version.model_digest]

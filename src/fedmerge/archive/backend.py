@@ -21,6 +21,10 @@ class Backend(ABC):
     def prepare_location(self) -> None:
         """Make the location writable, or raise if it cannot hold an archive."""
 
+    def is_mounted(self, marker_name: str) -> bool:
+        """Return false if the location can be an empty mount point, because it lacks ``marker_name``."""
+        return True
+
     @abstractmethod
     def write_file(self, name: str, content: bytes) -> None:
         """Create or replace the file atomically and durably."""
@@ -57,6 +61,9 @@ class DirectoryBackend(Backend):
         if not self._root.parent.is_dir():  # It can be an unmounted volume, so it is not created.
             raise NotADirectoryError(f"{self._root.parent} is not a directory")
         create_directory(self._root)
+
+    def is_mounted(self, marker_name: str) -> bool:
+        return (self._root / marker_name).exists()
 
     def write_file(self, name: str, content: bytes) -> None:
         for directory in reversed(Path(name).parents[:-1]):  # Not the root, whose volume may be unmounted.

@@ -7,10 +7,11 @@ can stand in for another.
 """
 
 import asyncio
+import errno
 import os
 import re
 import threading
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -36,6 +37,12 @@ _IDENTITY_NAME = "identity"
 _FORMAT_BYTE = b"\x01"
 _HEADER_BYTES = 13
 _READ_ATTEMPT_COUNT = 2  # The first error can belong to an outage that has just ended.
+_FILE_ERROR_NUMBERS = frozenset(
+    number
+    for number, name in errno.errorcode.items()  # Not every platform defines each name.
+    if name in ("EIO", "EBADMSG", "EUCLEAN", "ELOOP", "EISDIR")
+)
+"""These can describe one file's stored state. Any other error describes a server, a link or this process."""
 _TIMEOUT_SECONDS = 300.0  # For a mount that hangs. The S3 client has shorter timeouts.
 
 
@@ -52,6 +59,22 @@ def is_object_id(name: str) -> bool:
 
 def format_chunk_name(object_id: str, index: int, is_copy: bool = False) -> str:
     return f"{OBJECT_DIRECTORY}/{object_id}/{index}{_COPY_SUFFIX if is_copy else ''}"
+
+
+async def read_any_copy(read_file: Callable[[str], Awaitable[_Result]], names: Iterable[str]) -> _Result:
+    """Return the result for the first of ``names`` that ``read_file`` can read.
+
+    If all fail, an ``UnavailableError`` takes precedence, because that copy can be intact.
+    """
+    errors: list[FedmergeError] = []
+    for name in names:
+        try:
+            return await read_file(name)
+        except (IntegrityError, NotFoundError, UnavailableError) as error:
+            if isinstance(error.__cause__, TimeoutError):  # Each further read would block another thread.
+                raise
+            errors.append(error)
+    raise next((error for error in errors if isinstance(error, UnavailableError)), errors[0])
 
 
 class ChunkListing(NamedTuple):
@@ -93,11 +116,19 @@ class Archive:
             raise UnavailableError("archive_unavailable", message)
 
     async def write_file(self, name: str, content: bytes | memoryview) -> None:
+        """A chunk below an empty mount point would count as archived, and no erasure would reach it."""
+
+        def check_volume() -> None:
+            if name.startswith(f"{OBJECT_DIRECTORY}/") and not self._backend.is_mounted(_IDENTITY_NAME):
+                raise OSError(f"it has no file {_IDENTITY_NAME}")
+
         def encrypt_and_write() -> None:
             nonce = os.urandom(_HEADER_BYTES - 1)
             ciphertext = self._cipher.encrypt(nonce, content, _FORMAT_BYTE + name.encode())
+            check_volume()
             # Unlike ``+``, ``join`` releases the GIL for the copy.
             self._backend.write_file(name, b"".join((_FORMAT_BYTE, nonce, ciphertext)))
+            check_volume()
 
         await self._run_call(encrypt_and_write)
 
@@ -118,20 +149,22 @@ class Archive:
                 )
                 raise IntegrityError("archive_corrupt", message) from None
 
-        return await self._run_call(read_and_decrypt)
+        return await self._run_call(read_and_decrypt, f"The file {name} of the archive")
 
     async def read_file_or_detect_damage(self, name: str) -> bytes:
-        """Like ``read_file``, but raise ``IntegrityError`` for a repeated read error outside an outage.
+        """Like ``read_file``, but raise ``IntegrityError`` for a repeated file error outside an outage.
 
-        A checksumming file system or a bad sector reports damage as an ``OSError``.
+        A checksumming file system or a bad sector reports damage as an ``OSError``. An S3 error has no
+        ``errno``, and never counts: a server that throttles or fails some requests can have intact files.
         """
         for _ in range(_READ_ATTEMPT_COUNT):
             try:
                 return await self.read_file(name)
             except UnavailableError as error:
-                if isinstance(error.__cause__, TimeoutError) or not await self._is_identity_readable():
-                    raise
                 cause = error.__cause__
+                is_file_error = isinstance(cause, OSError) and cause.errno in _FILE_ERROR_NUMBERS
+                if not is_file_error or not await self._is_identity_readable():
+                    raise
         message = f"The file {name} of the archive {self.settings.url} is unreadable: {cause}"
         raise IntegrityError("archive_corrupt", message) from cause
 
@@ -187,9 +220,9 @@ class Archive:
         while items := await self._run_call(lambda: list(islice(iterator, 1))):
             yield items[0]
 
-    async def _run_call(self, function: Callable[[], _Result]) -> _Result:
+    async def _run_call(self, function: Callable[[], _Result], subject: str = "The archive") -> _Result:
         try:
             return await asyncio.wait_for(self._threads.run_function(function), _TIMEOUT_SECONDS)
         except OSError as error:
-            message = f"The archive {self.settings.url} is not accessible: {str(error) or 'timeout'}"
+            message = f"{subject} {self.settings.url} is not accessible: {str(error) or 'timeout'}"
             raise UnavailableError("archive_unavailable", message) from error

@@ -14,7 +14,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
-from fedmerge.archive.files import Archive
+from fedmerge.archive.files import Archive, read_any_copy
 from fedmerge.errors import IntegrityError, NotFoundError
 from fedmerge.metadata.backup_file import decode_backup, encode_backup
 from fedmerge.metadata.snapshots import Position, Snapshot
@@ -118,7 +118,7 @@ async def read_revocations(archive: Archive, snapshot: Snapshot) -> Snapshot | N
     for segment in sorted((Segment(*map(int, m.groups())) for m in matches if m), reverse=True):
         if segment.position > snapshot.position:
             with suppress(IntegrityError, NotFoundError):
-                content = await archive.read_file(segment.name + _REVOCATION_SUFFIX)
+                content = await archive.read_file_or_detect_damage(segment.name + _REVOCATION_SUFFIX)
                 return await _apply_changes(snapshot.entries.copy(), segment, content)
     return None
 
@@ -157,24 +157,11 @@ async def read_metadata(archive: Archive) -> tuple[Snapshot, str | None]:
                 return snapshot, problem
 
 
-async def _read_segment(archive: Archive, segment: Segment) -> bytes:
-    """A read error of a segment's only file stays an ``UnavailableError``, so it truncates no restore."""
-    try:
-        if segment.file_names[1:]:
-            return await archive.read_file_or_detect_damage(segment.name)
-        return await archive.read_file(segment.name)
-    except (IntegrityError, NotFoundError):
-        for name in segment.file_names[1:]:
-            with suppress(IntegrityError, NotFoundError):
-                return await archive.read_file(name)
-        raise
-
-
 async def _read_chain(archive: Archive, chain: list[Segment]) -> tuple[Snapshot, str | None]:
     snapshot: Snapshot | None = None
     for segment in chain:
         try:
-            content = await _read_segment(archive, segment)
+            content = await read_any_copy(archive.read_file_or_detect_damage, segment.file_names)
         except (IntegrityError, NotFoundError) as error:
             if snapshot is None:
                 raise

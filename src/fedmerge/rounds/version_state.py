@@ -43,6 +43,7 @@ class VersionState(StoredRecord):
     # A copy from the ``Retention`` record, so that no selection of a version returns a removed one.
     removed_versions: RemovedVersions = RemovedVersions()
     # By origin whose approval a restore removed while retention spared it: the latest version at that time.
+    # A restore also adds the last model that it found on a disk, if only absent nodes can have later ones.
     unconfirmed_origins: dict[int, int] = {}  # noqa: RUF012
 
     @property

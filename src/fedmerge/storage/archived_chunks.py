@@ -3,10 +3,11 @@
 import asyncio
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 
 from async_lru import alru_cache
 
-from fedmerge.archive.files import Archive, format_chunk_name
+from fedmerge.archive.files import Archive, format_chunk_name, read_any_copy
 from fedmerge.archive.records import ARCHIVE_KEY, ArchiveRecord
 from fedmerge.concurrency import run_for_each
 from fedmerge.errors import (
@@ -21,7 +22,7 @@ from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import MetadataStore
 from fedmerge.storage.admission import MemoryBudget
 from fedmerge.storage.composition import list_required_chunks
-from fedmerge.storage.records import StoredObject
+from fedmerge.storage.records import ChunkDescriptor, StoredObject
 from fedmerge.storage.replica_file import verify_payload
 
 _PROBE_TIMEOUT_SECONDS = 5.0
@@ -42,23 +43,16 @@ def list_live_holders(membership: Membership, stored_object: StoredObject, index
 
 
 async def read_archived_chunk(archive: Archive, stored_object: StoredObject, index: int) -> memoryview:
-    """Read either file of the chunk. If both fail, raise the error of the first."""
-    try:
-        return await read_chunk_file(archive, stored_object, index)
-    except (IntegrityError, NotFoundError):
-        with suppress(IntegrityError, NotFoundError):
-            return await read_chunk_file(archive, stored_object, index, is_copy=True)
-        raise
+    """Read either file of the chunk."""
+    names = (format_chunk_name(stored_object.object_id, index, is_copy) for is_copy in (False, True))
+    return await read_any_copy(partial(read_chunk_file, archive, stored_object.chunks[index]), names)
 
 
-async def read_chunk_file(
-    archive: Archive, stored_object: StoredObject, index: int, is_copy: bool = False
-) -> memoryview:
-    """Raise ``NotFoundError`` for a missing file, and ``IntegrityError`` for a damaged or unreadable one."""
-    name = format_chunk_name(stored_object.object_id, index, is_copy)
+async def read_chunk_file(archive: Archive, chunk: ChunkDescriptor, name: str) -> memoryview:
+    """Raise ``NotFoundError`` for a missing file, and ``IntegrityError`` for a damaged one."""
     payload = memoryview(await archive.read_file_or_detect_damage(name))
     try:
-        await asyncio.to_thread(verify_payload, payload, stored_object.chunks[index], f"The file {name}")
+        await asyncio.to_thread(verify_payload, payload, chunk, f"The file {name}")
     except InvalidInputError as error:
         raise IntegrityError("archive_corrupt", error.message) from None
     return payload
@@ -99,7 +93,7 @@ class ArchiveSource:
     async def select_present_objects(self, chunk_counts: Mapping[str, int]) -> set[str]:
         """Return the object ids of ``chunk_counts`` for which the archive now lists every chunk.
 
-        The first error or timeout ends the listings, and the remaining objects are omitted.
+        An object whose listing fails is omitted. A timeout or an outage omits the remaining ones too.
         """
         present_ids: set[str] = set()
         if not chunk_counts or not await self.is_reachable() or (archive := self._probed_archive) is None:
@@ -107,7 +101,11 @@ class ArchiveSource:
 
         async def list_object(object_id: str) -> None:
             async with asyncio.timeout(_LISTING_TIMEOUT_SECONDS):
-                listing = await archive.list_object_chunks(object_id)
+                try:
+                    listing = await archive.list_object_chunks(object_id)
+                except UnavailableError:
+                    await archive.read_identity()
+                    return
             if not listing.list_absent_indices(object_id, chunk_counts[object_id]):
                 present_ids.add(object_id)
 

@@ -3,13 +3,9 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 
-from fedmerge.archive.records import ARCHIVE_KEY
-from fedmerge.errors import NotFoundError
 from fedmerge.membership.view import Membership
 from fedmerge.metadata.store import Delete, KeyUnchanged, MetadataStore
-from fedmerge.storage.archived_chunks import ArchiveSource
 from fedmerge.storage.chunk_store import ChunkStore
 from fedmerge.storage.holds import HoldExpirer, find_oldest_hold
 from fedmerge.storage.object_index import (
@@ -19,7 +15,6 @@ from fedmerge.storage.object_index import (
     UNCOMMITTED_PREFIX,
     ObjectIndex,
     build_deletion,
-    change_object,
 )
 from fedmerge.storage.volume_registry import VolumeRegistrar
 
@@ -42,7 +37,6 @@ class GarbageCollector:
         membership: Membership,
         object_index: ObjectIndex,
         chunk_store: ChunkStore,
-        archive_source: ArchiveSource,
         list_upload_ids: ListUploadIds,
         uncommitted_lifetime_seconds: float,
     ) -> None:
@@ -50,7 +44,6 @@ class GarbageCollector:
         self._membership = membership
         self._object_index = object_index
         self._chunk_store = chunk_store
-        self._archive_source = archive_source
         self._list_upload_ids = list_upload_ids
         self._uncommitted_lifetime_seconds = uncommitted_lifetime_seconds
         self._uncommitted_since: dict[str, float] = {}
@@ -74,42 +67,6 @@ class GarbageCollector:
         if request_revision <= self._orphan_deletion_revision:
             self._membership.collected_revision = int(min(index_revision, hold_revision - 1))
         await self._delete_expired_objects()
-        await self._release_offloaded_objects()
-
-    async def _release_offloaded_objects(self) -> None:
-        """Unlike a deletion, this allows the writes that follow a recall, which changes the record.
-
-        Only the configured archive replaces replicas, so those of an abandoned one are recalled instead.
-        A restored replica can be much older than the verification of the archived copy, so that copy must
-        still exist.
-        """
-        if not (offloaded := self._object_index.offloaded.copy()):
-            return
-        archive_entry = await self._store.get(ARCHIVE_KEY.path)
-        archive = ARCHIVE_KEY.decode_record(archive_entry.value) if archive_entry else None
-        if archive and archive.is_paused:
-            return  # A recovery can have lost a recall, after which the nodes have the only copies.
-        hold_revision = await find_oldest_hold(self._store)
-        stored_indices = await asyncio.to_thread(self._chunk_store.list_chunk_indices)
-        chunk_counts: dict[str, int] = {}
-        for object_id in stored_indices.keys() & offloaded.keys():
-            if archive is None or archive.archive_id != offloaded[object_id].archive_id:
-                guard = KeyUnchanged(ARCHIVE_KEY.path, archive_entry.revision if archive_entry else 0)
-                with suppress(NotFoundError):  # The operator has given up the chunks that repair cannot find.
-                    await change_object(
-                        self._store, object_id, [guard], is_offloaded=False, is_declared_lost=True
-                    )
-            elif offloaded[object_id].revision < hold_revision:
-                chunk_counts[object_id] = offloaded[object_id].chunk_count
-        for object_id in await self._archive_source.select_present_objects(chunk_counts):
-            indices = stored_indices[object_id]
-            self._chunk_store.start_release(object_id, indices)
-            try:
-                entry = await self._store.get_confirmed(OBJECT_PREFIX + object_id)
-                if entry and entry.revision == offloaded[object_id].revision:
-                    await asyncio.to_thread(self._chunk_store.finish_release, object_id, indices)
-            finally:
-                self._chunk_store.cancel_release(object_id, indices)
 
     async def _delete_orphans(self) -> bool:
         """Return whether the disk has no orphan left.

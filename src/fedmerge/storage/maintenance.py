@@ -24,6 +24,7 @@ from fedmerge.storage.object_index import (
     ObjectEntry,
     ObjectIndex,
 )
+from fedmerge.storage.offloaded_replicas import OffloadedReplicaReleaser
 from fedmerge.storage.reader import ChunkReader
 from fedmerge.storage.records import ChunkHeader, StoredObject
 from fedmerge.storage.repair import Repairer
@@ -45,6 +46,7 @@ class Maintenance:
     def __init__(
         self,
         collector: GarbageCollector,
+        offloaded_releaser: OffloadedReplicaReleaser,
         membership: Membership,
         object_index: ObjectIndex,
         chunk_store: ChunkStore,
@@ -58,6 +60,7 @@ class Maintenance:
         settings: StorageSettings,
     ) -> None:
         self._collector = collector
+        self._offloaded_releaser = offloaded_releaser
         self._membership = membership
         self._object_index = object_index
         self._chunk_store = chunk_store
@@ -78,6 +81,7 @@ class Maintenance:
         settings = self._settings
         loops = (
             (self._collector.collect_garbage, settings.maintenance_interval_seconds),
+            (self._offloaded_releaser.release_replicas, settings.maintenance_interval_seconds),
             (self._repair_objects, settings.maintenance_interval_seconds),
             (self._fetch_displaced_chunks, settings.maintenance_interval_seconds),
             (self._add_third_replicas, settings.third_replica_idle_seconds / 2),

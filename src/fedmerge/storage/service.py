@@ -27,6 +27,7 @@ from fedmerge.storage.health import StorageHealth, compute_health
 from fedmerge.storage.loss import LossDetector
 from fedmerge.storage.maintenance import Maintenance
 from fedmerge.storage.object_index import ObjectIndex, read_entry
+from fedmerge.storage.offloaded_replicas import OffloadedReplicaReleaser
 from fedmerge.storage.range_reads import RangeReader
 from fedmerge.storage.reader import ChunkReader
 from fedmerge.storage.records import ChunkHeader, FileLayout, StoredObject
@@ -107,12 +108,12 @@ class StorageService:
             membership,
             self._object_index,
             self._chunk_store,
-            self.archive_source,
             list_upload_ids,
             settings.uncommitted_lifetime_seconds,
         )
         self._maintenance = Maintenance(
             self._collector,
+            OffloadedReplicaReleaser(metadata, self._object_index, self._chunk_store, self.archive_source),
             membership,
             self._object_index,
             self._chunk_store,

@@ -17,12 +17,15 @@ _TIMEOUT_SECONDS = 60.0
 
 
 async def has_later_archive(snapshot: Snapshot, digest: str) -> bool:
-    """Whether the archive of ``snapshot``, whose content has ``digest``, is known to have other changes.
+    """Whether the archive of ``snapshot``, whose content has ``digest``, has evidence of other changes.
 
-    A recovery must work during an outage of the archive. The archiver checks again before it writes.
+    A listed segment that ``snapshot`` does not continue is such evidence, unless a read of the metadata
+    disproves it. A recovery must work during an outage of the archive, so a failed listing is no evidence.
+    The archiver checks again before it writes.
     """
     if (record := snapshot.get_record(ARCHIVE_KEY)) is None:
         return False
+    later_name: str | None = None
     try:
         async with asyncio.timeout(_TIMEOUT_SECONDS):
             with closing(Archive(record.settings)) as archive:
@@ -31,12 +34,17 @@ async def has_later_archive(snapshot: Snapshot, digest: str) -> bool:
                     await archive.read_identity()  # An unmounted or deleted directory appears empty.
                 if latest is None or snapshot.epoch.continues_position(latest.position, snapshot.revision):
                     return False
+                later_name = latest.name
                 archived, problem = await segments.read_metadata(archive)
     except (FedmergeError, TimeoutError) as error:
+        cause = str(error).rstrip(".") or "timeout"
+        if later_name is not None:
+            logger.warning("The archive lists the later segment %s, but a read failed: %s", later_name, cause)
+            return True
         logger.warning(
             "The recovery cannot compare its state with the archive: %s. The report assumes that the archive "
             "still has its chunks. If it is lost, roll back to a version without unavailable_files",
-            str(error).rstrip(".") or "timeout",
+            cause,
         )
         return False
     if archived.epoch.cluster_id != snapshot.epoch.cluster_id:

@@ -21,11 +21,13 @@ _REASON = ErrorDetail(code="input_lost", message="A restore lost the upload's ch
 
 
 class LostChunkFinder:
-    def __init__(self, repository: Repository, plan: RecoveryPlan) -> None:
+    """Without ``counts_silent_nodes``, a node that has not answered holds no chunk."""
+
+    def __init__(self, repository: Repository, plan: RecoveryPlan, counts_silent_nodes: bool = True) -> None:
         self._repository = repository
         self._archive = plan.snapshot.get_record(ARCHIVE_KEY)
         self._reports = plan.reports.values()
-        self._silent_names = {node.name for node in plan.list_silent_nodes()}
+        self._silent_names = {node.name for node in plan.list_silent_nodes() if counts_silent_nodes}
 
     def is_lost(self, record: StoredObject, index: int) -> bool:
         """Whether no disk has the chunk, and each of its holders has answered or is assumed lost."""
@@ -55,10 +57,16 @@ class LostChunkFinder:
 
 
 class LostFileFinder:
-    def __init__(self, repository: Repository, plan: RecoveryPlan, federation: Federation) -> None:
+    def __init__(
+        self,
+        repository: Repository,
+        plan: RecoveryPlan,
+        federation: Federation,
+        counts_silent_nodes: bool = True,
+    ) -> None:
         self._repository = repository
         self._federation = federation
-        self._chunks = LostChunkFinder(repository, plan)
+        self._chunks = LostChunkFinder(repository, plan, counts_silent_nodes)
 
     async def find_usable_version(self) -> int | None:
         """Return the latest version whose model is not withdrawn, removed or lost, if there is one."""

@@ -108,10 +108,7 @@ async def recover_metadata(
     suspended_operators = [] if plan.is_complete else await _suspend_operators(repository, plan, epoch)
     used_numbers = await number_file.read_numbers() if number_file else {}
     for name in names:
-        federation = await repository.read_federation(name)
-        usable_number = await LostFileFinder(repository, plan, federation).find_usable_version()
-        if usable_number != _get_latest_number(federation):
-            await restore_removed_versions(repository, config, plan, name)
+        await restore_removed_versions(repository, config, plan, name)
     losses = [
         await _recover_federation(repository, plan, name, epoch, is_recent, used_numbers) for name in names
     ]

@@ -1,4 +1,4 @@
-"""Reverts the removal of versions whose models are still on the disks, if the latest model is lost.
+"""Reverts the removal of versions whose models are still on the disks, if those lack the latest model.
 
 The data directories are then older than the commit logs, and can have no other model. The tombstones have
 replaced the object records, so those are rebuilt from the headers of the replicas.
@@ -9,6 +9,7 @@ from contextlib import aclosing
 from functools import partial
 
 from fedmerge.cluster.recovery.collection import LogCollector
+from fedmerge.cluster.recovery.lost_files import LostFileFinder
 from fedmerge.cluster.recovery.plan import RecoveryPlan
 from fedmerge.formats.layout import MAX_CHUNK_BYTES
 from fedmerge.membership.records import NodeRecord
@@ -16,6 +17,7 @@ from fedmerge.node.config import NodeConfig
 from fedmerge.rounds.keys import FederationKeys
 from fedmerge.rounds.records import Version
 from fedmerge.rounds.removal.expiry import spare_version
+from fedmerge.rounds.removal.kept_versions import keep_origin
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.required_objects import VersionFile, read_object_records
 from fedmerge.rounds.retention import read_retention
@@ -26,7 +28,30 @@ from fedmerge.storage.records import ChunkHeader, StoredObject
 async def restore_removed_versions(
     repository: Repository, config: NodeConfig, plan: RecoveryPlan, name: str
 ) -> None:
-    """Retention later applies its policy to the restored versions again."""
+    """Retention later applies its policy to the restored versions again.
+
+    If only a silent node can have a later model, no rollback follows, and the policy would remove the last
+    model that is known to exist. That one is exempt from it.
+    """
+
+    async def find_version(counts_silent_nodes: bool) -> int | None:
+        return await LostFileFinder(repository, plan, federation, counts_silent_nodes).find_usable_version()
+
+    async def keep_version(transaction: Transaction, number: int) -> None:
+        current = await transaction.read_federation(name)
+        transaction.put_federation(current, keep_origin(current, current.get_origin(number)))
+
+    federation = await repository.read_federation(name)
+    previous_number = await find_version(counts_silent_nodes=False)
+    if federation.latest_version is None or previous_number == federation.latest_version.number:
+        return
+    await _revert_removals(repository, config, plan, name)
+    number = await find_version(counts_silent_nodes=False)
+    if number is not None and number not in (previous_number, await find_version(counts_silent_nodes=True)):
+        await repository.run_transaction(partial(keep_version, number=number))
+
+
+async def _revert_removals(repository: Repository, config: NodeConfig, plan: RecoveryPlan, name: str) -> None:
     retention = await read_retention(repository, name)
     versions = (await repository.list_records(FederationKeys(name).version_prefix, Version)).values()
     removed = [version for version in versions if retention.is_removed(version.manifest.version)]

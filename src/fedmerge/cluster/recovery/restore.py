@@ -11,7 +11,7 @@ from pathlib import Path
 from pydantic import JsonValue
 
 from fedmerge.archive.files import Archive
-from fedmerge.archive.records import ARCHIVE_KEY
+from fedmerge.archive.records import ARCHIVE_KEY, ArchiveRecord
 from fedmerge.archive.segments import read_metadata, read_revocations
 from fedmerge.cluster.embedded_replicas import write_replicas
 from fedmerge.cluster.etcd.creation import create_cluster
@@ -65,8 +65,10 @@ async def restore_archive(
     """Restore the latest of the logs and the archive. Also return the error of a damaged segment."""
     with closing(Archive(settings)) as archive:
         snapshot, problem = await read_metadata(archive)
-        record = snapshot.get_record(ARCHIVE_KEY)
-        assert record is not None, "only a cluster with this record writes a segment"
+        # Release 0.4.0 can have shipped the commit of ``cluster archive disable``, which deletes the record.
+        record = snapshot.get_record(ARCHIVE_KEY) or ArchiveRecord(
+            settings=settings, identity=await archive.read_identity(), configured_at=snapshot.time
+        )
         plan = await _prepare_restore(config, RecoveryRequest("archive", snapshot, source_name))
         later = await read_revocations(archive, snapshot)
         plan = replace(

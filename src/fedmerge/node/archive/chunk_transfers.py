@@ -165,17 +165,27 @@ class ChunkTransfers:
         request: _ChunkRequest,
         is_copy: bool,
     ) -> ChunkOutcome:
-        """An absent second copy is written without a ``problem``, because no earlier step has written it."""
+        """An absent second copy is written without a ``problem``, because no earlier step has written it.
+
+        A failed read that shows no damage is no ``problem`` either. The file is written again if the chunk
+        has another source, and otherwise the read's ``UnavailableError`` is raised.
+        """
         index, problem, is_new = request.index, None, False
+        read_error: UnavailableError | None = None
 
         async def find_error() -> FedmergeError | None:
             async with self._reserve_transfer(stored_object.chunks[index].size):
                 return await _find_error(archive, stored_object, index, is_copy)
 
         if request.is_verification:
-            if (error := await find_error()) is None:
-                return ChunkOutcome()
-            problem, is_new = error.message, is_copy and isinstance(error, NotFoundError)
+            try:
+                if (error := await find_error()) is None:
+                    return ChunkOutcome()
+                problem, is_new = error.message, is_copy and isinstance(error, NotFoundError)
+            except UnavailableError as unavailable:
+                if record.is_paused or isinstance(unavailable.__cause__, TimeoutError):
+                    raise
+                read_error = unavailable
             if record.is_paused:
                 await archive.read_identity()  # An unmounted directory is an outage, not damage.
                 return ChunkOutcome(problem=None if is_new else problem, is_intact=False)
@@ -183,15 +193,16 @@ class ChunkTransfers:
         async with self._reserve_transfer(stored_object.chunks[index].size):
             try:
                 payload = await self._storage.open_background_chunk(stored_object, index)
-            except UnavailableError:
+            except UnavailableError as source_error:
                 if problem is None:
-                    raise
+                    raise read_error or source_error from None
                 return ChunkOutcome(problem=problem, is_intact=False)
             await archive.write_file(format_chunk_name(request.object_id, index, is_copy), payload)
             del payload
         await self._undo_write_if_deleted(archive, request.object_id)
-        is_intact = problem is None or await find_error() is None
-        return ChunkOutcome(problem=None if is_new and is_intact else problem, is_intact=is_intact)
+        if request.is_verification and (error := await find_error()):
+            return ChunkOutcome(problem=problem or error.message, is_intact=False)
+        return ChunkOutcome(problem=None if is_new else problem)
 
     @asynccontextmanager
     async def _reserve_transfer(self, size: int) -> AsyncIterator[None]:
@@ -212,8 +223,9 @@ class ChunkTransfers:
 async def _find_error(
     archive: Archive, stored_object: StoredObject, index: int, is_copy: bool = False
 ) -> FedmergeError | None:
+    name = format_chunk_name(stored_object.object_id, index, is_copy)
     try:
-        await read_chunk_file(archive, stored_object, index, is_copy)
+        await read_chunk_file(archive, stored_object.chunks[index], name)
     except (IntegrityError, NotFoundError) as error:
         return error
     return None

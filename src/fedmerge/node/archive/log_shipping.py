@@ -109,6 +109,8 @@ class LogShipper:
         is_snapshot = needs_snapshot or not self._revision
         if is_snapshot or (changes := await self._store.read_changes(self._revision)) is None:
             changes, is_snapshot = await self._read_snapshot(), True
+        if is_snapshot or ARCHIVE_KEY.path in changes.entries:
+            self._check_record(changes.entries.get(ARCHIVE_KEY.path))
         changes = Changes(
             {k: entry for k, entry in changes.entries.items() if _is_archived(k)}, changes.revision
         )
@@ -116,6 +118,13 @@ class LogShipper:
             await asyncio.to_thread(Batch.from_changes, changes, now, is_snapshot, self._identity.archive_id)
         )
         self._revision = changes.revision
+
+    def _check_record(self, entry: Entry | None) -> None:
+        """A restore needs the archive's own record, and the record of another one has that one's key."""
+        record = ARCHIVE_KEY.decode_record(entry.value) if entry else None
+        if record is None or (record.identity, record.settings) != (self._identity, self._archive.settings):
+            message = f"The archive {self._archive.settings.url} was disabled or configured again."
+            raise UnavailableError("archive_unavailable", message)
 
     async def _read_snapshot(self) -> Changes:
         latest = await segments.find_latest_segment(self._archive)

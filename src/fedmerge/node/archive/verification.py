@@ -68,9 +68,12 @@ async def _verify_metadata(node: NodeContext, archive: Archive, record: ArchiveR
         for snapshot in (await segments.list_chain(archive))[:1]:
             for name in snapshot.file_names:
                 with suppress(NotFoundError):  # The archiver notices that itself.
-                    await archive.read_file(name)
+                    await archive.read_file_or_detect_damage(name)
     except (IntegrityError, NotFoundError, UnavailableError) as error:
         await archive.read_identity()  # Raises during an outage, which is not damage.
+        if isinstance(error, UnavailableError):  # No proof of damage, but a new snapshot replaces the file.
+            await node.repository.run_transaction(restart_archiver)
+            raise
         problem = error.message
     if problem:
         await node.repository.run_transaction(restart_archiver)

@@ -14,24 +14,24 @@ from fedmerge.rounds.recovery.continuation import UsedNumber
 from fedmerge.storage.volumes import is_volume_unmounted
 
 _FILE_NAME = "commit-log-mark.json"
-_MAX_LOG_LAG_SECONDS = 2.0
 
 
 class HighWaterMark(StoredRecord):
-    """The log of ``node`` has had ``position``. ``used_numbers`` are by federation id."""
+    """The log of ``node`` has had ``position``. ``used_numbers`` are by federation id.
+
+    ``confirmed_revision`` is that of a record of the same epoch that enough logs have had to confirm it.
+    """
 
     node: str
     cluster_id: str
     position: Position
     used_numbers: dict[str, UsedNumber]
+    confirmed_revision: int = 0
 
     def is_later_than(self, snapshot: Snapshot) -> bool:
-        """Whether the cluster continued after ``snapshot``, by more than a commit that only one log had."""
-        return (
-            self.cluster_id == snapshot.epoch.cluster_id
-            and self.position > snapshot.position
-            and any(item.time > snapshot.time + _MAX_LOG_LAG_SECONDS for item in self.used_numbers.values())
-        )
+        """Whether ``snapshot`` lacks a confirmed commit, or precedes the recovery that began the epoch."""
+        confirmed_position = self.position[0], self.confirmed_revision
+        return self.cluster_id == snapshot.epoch.cluster_id and confirmed_position > snapshot.position
 
 
 def read_mark(config: NodeConfig) -> HighWaterMark | None:

@@ -18,7 +18,7 @@ from fedmerge.metadata.batching import BatchingStore, ReadBatcher
 from fedmerge.metadata.commit_log import LogContent
 from fedmerge.metadata.snapshots import EPOCH_KEY, Epoch
 from fedmerge.node.commit_log.follower import LogFollower
-from fedmerge.node.commit_log.high_water_mark import HighWaterMark, is_log_original, write_mark
+from fedmerge.node.commit_log.high_water_mark import HighWaterMark, is_log_original, read_mark, write_mark
 from fedmerge.node.commit_log.peers import LOG_PATH, add_recovery_routes, get_log_directory
 from fedmerge.node.commit_log.quorum import get_required_log_count
 from fedmerge.node.config import NodeConfig
@@ -56,6 +56,7 @@ class CommitLogService:
         self._confirmed_revision = 0
         self._mark_thread = BoundedThreadPool(1, "commit-log-mark")  # The data directory's disk can stall.
         self._marked_append: tuple[Epoch, int] | None = None
+        self._mark: HighWaterMark | None = None  # The last written one.
         self._preferred_names = {config.name}  # The nodes that answered first the last time.
         self._tasks: set[asyncio.Task[object]] = set()
         membership.logged_revision = 0
@@ -69,7 +70,7 @@ class CommitLogService:
             await self._poll_changes()
             await self._update_mark()  # It precedes every answer with the version numbers of a recovery.
         self._tasks.add(asyncio.create_task(repeat_step(self._poll_changes, _POLL_INTERVAL_SECONDS)))
-        self._tasks.add(asyncio.create_task(repeat_step(self._update_mark, _MARK_INTERVAL_SECONDS)))
+        self._tasks.add(asyncio.create_task(repeat_step(self._advance_mark, _MARK_INTERVAL_SECONDS)))
 
     async def close(self) -> None:
         await self._batcher.close()
@@ -98,6 +99,14 @@ class CommitLogService:
             "The metadata store lacks commits that the log has." if self._follower.is_diverged else None
         )
 
+    async def _advance_mark(self) -> None:
+        """A node that answers no request must ask the other logs, or its mark would refute nothing."""
+        await self._update_mark()
+        if (mark := self._mark) and (revision := mark.position[1]) > mark.confirmed_revision:
+            if revision > self._confirmed_revision:
+                await self._replicate_revision(revision)
+            await self._write_mark(mark.model_copy(update={"confirmed_revision": revision}))
+
     async def _update_mark(self) -> None:
         if (last_append := self._follower.last_append) is None or last_append == self._marked_append:
             return
@@ -112,20 +121,42 @@ class CommitLogService:
                 for item in federations
                 if not item.is_deleted
             },
+            confirmed_revision=revision
+            if revision <= self._confirmed_revision
+            else await self._read_marked_revision(epoch),
         )
-        with suppress(OSError):  # The storage's disk check reports a failing disk.
+        if await self._write_mark(mark):
+            self._marked_append = last_append
+
+    async def _read_marked_revision(self, epoch: Epoch) -> int:
+        """Return the ``confirmed_revision`` of the last mark, also of an earlier process, in ``epoch``."""
+        if (mark := self._mark) is None:
+            with suppress(TimeoutError):
+                read = self._mark_thread.run_function(partial(read_mark, self._config))
+                mark = await asyncio.wait_for(read, _TIMEOUT_SECONDS)
+        if mark and (mark.cluster_id, mark.position[0]) == (epoch.cluster_id, epoch.number):
+            return mark.confirmed_revision
+        return 0
+
+    async def _write_mark(self, mark: HighWaterMark) -> bool:
+        """Return whether the write has succeeded. The storage's disk check reports a failing disk."""
+        with suppress(OSError):
             write = self._mark_thread.run_function(partial(write_mark, self._config, mark))
             await asyncio.wait_for(write, _TIMEOUT_SECONDS)
-            self._marked_append = last_append
+            self._mark = mark
+        return self._mark is mark
 
     async def _replicate_revisions(self, revisions: Sequence[int]) -> None:
         if max(revisions) <= self._confirmed_revision:
             return
         revision = max(self._store.observed_revision, *revisions)
+        await self._replicate_revision(revision)
+        self._confirmed_revision = revision
+
+    async def _replicate_revision(self, revision: int) -> None:
         if self._config.metadata.backend == "etcd" and self._get_required_count() == 1:
             await self._membership.refresh()  # A second node may have started since the last refresh.
         self._preferred_names = await self._collect_acknowledgements(revision, self._get_required_count())
-        self._confirmed_revision = revision
 
     def _get_required_count(self) -> int:
         return get_required_log_count(self._config, self._membership.list_nodes())

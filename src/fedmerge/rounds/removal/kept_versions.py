@@ -45,6 +45,13 @@ def keep_deployable_origins(federation: Federation) -> Federation:
     return federation.model_copy(update={"unconfirmed_origins": origins})
 
 
+def keep_origin(federation: Federation, origin: int) -> Federation:
+    """Exempt a model from retention, like one whose approval a restore has removed."""
+    latest = federation.latest_version.number if federation.latest_version else 0
+    origins = federation.unconfirmed_origins | {origin: latest}
+    return federation.model_copy(update={"unconfirmed_origins": origins})
+
+
 def _select_unconfirmed_origins(federation: Federation) -> dict[int, int]:
     """Such an origin stays until it is withdrawn, or enough models from after its restore are approved."""
     approved = [origin for origin, status in federation.version_statuses.items() if status == "approved"]
