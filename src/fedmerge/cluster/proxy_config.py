@@ -73,8 +73,14 @@ class ProxyConfig:
         ]
         for check in ("ready", "health"):
             lines += ["", f"backend fedmerge-{check}", f"    option httpchk GET /v1/{check}"]
-            lines += [f"    server {name} {urlsplit(url).netloc}" for name, url in self.node_urls.items()]
+            lines += map(self._render_haproxy_server, self.node_urls)
         return "\n".join(lines) + "\n"
+
+    def _render_haproxy_server(self, name: str) -> str:
+        """HAProxy resolves a name only at its start. If that fails, it uses today's address."""
+        line = f"    server {name} {urlsplit(self.node_urls[name]).netloc}"
+        addresses = self.node_addresses[name]
+        return f"{line} init-addr libc,{urlsplit('//' + addresses[0]).hostname}" if addresses else line
 
     def render_nginx(self) -> str:
         """Return a top-level ``stream`` block, or with ``certificate_path`` blocks for the ``http`` block."""
