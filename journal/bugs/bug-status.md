@@ -327,6 +327,9 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A published `weight_norm` head did not have the manifest's objective](weight-norm-objective.md)
 - [The objective held the merge's own output](circular-objective.md)
 - [The guard published a plain mean that erased the classes without samples](guard-erases-absent-classes.md)
+- [A script with one label did not train its class](one-label-script.md)
+- [A resumed round lost a part of its recipe](resumed-round-loses-recipe-state.md)
+- [Bare unknown inputs were refused beside a renumbered validation set](unknown-inputs-beside-renumbered-validation.md)
 - [Adapters that peft had widened were refused after the training](widened-adapters-lose-round.md)
 
 ## Known bugs of e9feae8
@@ -783,6 +786,7 @@ attempt to reproduce the lead.
 | Spooled bodies ignore the disk reserve | Fixed: [spooled-bodies-ignore-disk-reserve](spooled-bodies-ignore-disk-reserve.md). |
 | The scrub sleeps too long after a stalled read | Fixed: [scrub-sleeps-after-stalled-read](scrub-sleeps-after-stalled-read.md). |
 | `prometheus-config` keeps a token file's mode | Fixed with K91: `tests/cli/test_local_files.py::test_metrics_token_is_private_in_a_file_that_was_readable`. |
+| A bfloat16 MLP stops improving (0.5.0) | Not reproduced. After four rounds, bfloat16 and float32 had 86.1% and 86.3% with AdamW, and both 85.9% with SGD; one seed, with an optimum of 88%. |
 | Untested: a Flower deployment | An independent test passed with four nodes, a catalog and node failures. The suite has `tests/flower/test_deployment.py::test_merge_is_more_accurate_than_fedavg`. |
 | Untested: Kronecker and multi-chunk updates in a checked history | An independent history test includes both. |
 | Untested: clock skew | Tested independently, which found [clock-ahead-expires-hold](clock-ahead-expires-hold.md) and [unconfirmed-clock-sets-round-times](unconfirmed-clock-sets-round-times.md). |

@@ -12,10 +12,17 @@ from torch import nn
 import fedmerge
 import fedmerge.jax
 import fedmerge.torch
-from fedmerge.formats.update_schema import INPUT_SCALE_KEY, get_kronecker_keys
+from fedmerge.formats.update_schema import (
+    DRIFT_CORRECTED_KEY,
+    INPUT_SCALE_KEY,
+    SCALES_LOGITS_KEY,
+    STEP_COUNT_KEY,
+    get_kronecker_keys,
+)
 from fedmerge.jax.estimation import ImportanceEstimator, Samples
 from fedmerge.member.drift import DriftState
 from fedmerge.torch.model.state import copy_model_arrays
+from tests.torch.stream_training import read_update
 from tests.torch.test_member import CLASS_NAMES, Alliance, create_batches
 
 
@@ -190,6 +197,38 @@ def test_round_from_before_a_rollback_is_moved_onto_it(create_federation, tmp_pa
     update = fedmerge.Update.load(member.client.get_state_path("update.safetensors"))
     assert update.base_version == rollback.number
     np.testing.assert_allclose(update.tensors["0.weight"], alliance.read_weight(1) + 0.005, atol=1e-6)
+
+
+@pytest.mark.parametrize("wraps_optimizer", [True, False])
+def test_round_that_resumes_after_its_last_step_keeps_its_recipe(
+    create_federation, tmp_path, wraps_optimizer
+):
+    alliance = Alliance(create_federation, tmp_path, CLASS_NAMES)
+    member, inputs, labels = create_member(alliance)
+    training = member.start_round()
+    optimizer, parameters = training.wrap_optimizer(optax.sgd(0.1), 1), training.parameters
+    gradients = jax.jit(jax.grad(lambda p: training.compute_loss(apply_perceptron(p, inputs), labels)))(
+        parameters
+    )
+    checkpoint = optax.apply_updates(parameters, optimizer.update(gradients, optimizer.init(parameters))[0])
+
+    member = create_member(alliance)[0]
+    resumed = member.start_round()
+    if wraps_optimizer:
+        resumed.wrap_optimizer(optax.sgd(0.1), 1)
+    receipt = member.finish_round(checkpoint)
+    arrays, recipe_keys = read_update(member).arrays, {DRIFT_CORRECTED_KEY, SCALES_LOGITS_KEY, STEP_COUNT_KEY}
+    assert recipe_keys <= arrays.keys() and arrays[STEP_COUNT_KEY] == 1
+    assert DriftState.load(member.client.get_state_path("drift.safetensors")).corrections["0.weight"].any()
+
+    for index in (1, 2, 3):
+        alliance.upload(index, class_names=CLASS_NAMES)
+    member.client.wait_for_version(receipt)
+    member.start_round()
+    resumed.wrap_optimizer(optax.sgd(0.1), 2)  # It belongs to the previous round.
+    member = create_member(alliance)[0]
+    member.finish_round({"0.weight": member.start_round().parameters["0.weight"] + 0.01})
+    assert not recipe_keys & read_update(member).arrays.keys()
 
 
 def test_layer_that_the_optimizer_freezes_is_uploaded_unchanged(create_federation, tmp_path):

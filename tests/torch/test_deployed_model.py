@@ -217,6 +217,27 @@ def test_threshold_is_measured_on_prepared_inputs_and_stays_with_its_model(allia
     assert store.export_model(directory, 2).unknown_threshold is None
 
 
+def test_bare_unknown_inputs_are_unpacked_beside_a_renumbered_validation_set(create_federation, tmp_path):
+    alliance = Alliance(create_federation, tmp_path, CLASS_NAMES)
+    inputs, labels = (torch.cat(items) for items in zip(*create_batches(5, (1, 2, 3)), strict=True))
+    dataset = TensorDataset(100 * inputs + 500, labels)
+    dataset.classes = CLASS_NAMES[1:]
+    member = Member(
+        alliance.paths[0],
+        create_model(),
+        [],
+        class_names=CLASS_NAMES,
+        validation_loader=DataLoader(dataset, 16),
+        unpack_batch=lambda batch: ((batch[0] - 500) / 100, batch[1]),
+    )
+    raw = 100 * (CENTERS[4] + 0.5 * torch.randn(100, 6)) + 500
+    expected, actual = (
+        member.export_model(tmp_path / "store", 0, unknown_loader=[item]).unknown_threshold
+        for item in ((raw, torch.zeros(100)), raw)
+    )
+    assert actual == expected and actual.unknown_sample_count == 100
+
+
 def interrupt_exports(alliance, directory, monkeypatch):
     """Yield after each export of version 2 over version 1 that stops at another rename."""
     member, replace_path = create_member(alliance)[0], Path.replace

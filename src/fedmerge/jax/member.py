@@ -4,6 +4,7 @@ import logging
 import os
 from collections.abc import Iterable
 from copy import deepcopy
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -125,6 +126,8 @@ class Member:
             read_model(client.download_model(version), spec=spec),
             lifecycle.read_mean_step(version),
             lifecycle.read_drift_state(),
+            self._state.read_recipe_usage(plan.training_id),
+            partial(self._state.record_recipe_usage, plan.training_id),
         )
         self._instructions, self._plan = Instructions.download(client, plan.training_config), plan
         lifecycle.record_start(plan)

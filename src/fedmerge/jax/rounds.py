@@ -1,5 +1,6 @@
 """One round of a JAX member, without a cluster: starting point, loss, optimizer and update."""
 
+from collections.abc import Callable
 from copy import deepcopy
 from typing import Any
 
@@ -33,12 +34,14 @@ from fedmerge.member import recipe
 from fedmerge.member.drift import DriftState, arrange_rows, name_rows
 from fedmerge.member.lifecycle import NewerBase
 from fedmerge.member.rebasing import list_rebased_tensors, rebase_array
+from fedmerge.member.state import RecipeUsage
 
 
 class Round:
     """``parameters`` and ``buffers`` are the starting point by name. The logits follow the catalog.
 
-    ``label_rows`` has the logit of each of the member's labels, or -1 for a retired class.
+    ``label_rows`` has the logit of each of the member's labels, or -1 for a retired class. ``usage`` is that
+    of the round's earlier processes, and ``record_usage`` stores each change of it.
     """
 
     def __init__(
@@ -52,6 +55,8 @@ class Round:
         base: ModelArrays,
         mean_step: MeanStep | None,
         drift: DriftState,
+        usage: RecipeUsage,
+        record_usage: Callable[[RecipeUsage], None],
     ) -> None:
         self.version, self.spec, self.label_rows, self._base = version, spec, label_rows, base
         self.parameters = {t.name: np.array(base[t.name]) for t in spec.tensors if t.has_importance}
@@ -77,7 +82,12 @@ class Round:
             compute_log_prior(counts, recipe.PRIOR_OFFSET),
         )
         self._estimator = ImportanceEstimator(apply, spec, importance, base, samples)
-        self._uses_loss, self._step_count = False, 0
+        self._usage, self._record_usage = usage, record_usage
+
+    def _update_usage(self, **changes: object) -> None:
+        if (usage := self._usage.model_copy(update=changes)) != self._usage:
+            self._record_usage(usage)
+            self._usage = usage
 
     def _arrange_classes(self, name: str, array: Array, source: MeanStep | ModelArrays) -> Array:
         if self.spec.class_names is None or name not in self.spec.class_tensor_names:
@@ -88,7 +98,7 @@ class Round:
 
     def compute_loss(self, logits: Any, labels: Any) -> Any:
         """Return the recipe's mean loss of ``logits`` [N, classes], for the member's own ``labels`` [N]."""
-        self._uses_loss = True
+        self._update_usage(uses_loss=True)
         labels = jnp.asarray(labels, jnp.int32).reshape(len(logits))
         rows = jnp.where(labels < 0, -1, jnp.asarray(self.label_rows)[labels])
         targets = jax.nn.one_hot(rows, self.spec.class_count)  # The row -1 has no target.
@@ -101,7 +111,8 @@ class Round:
 
         It updates a dictionary with the names of ``parameters``, or with some of them.
         """
-        self._step_count = step_count = parse_integer("step_count", step_count, 1, 2**31 - 1)
+        step_count = parse_integer("step_count", step_count, 1, 2**31 - 1)
+        self._update_usage(step_count=step_count)
 
         def create_state(parameters: Tensors) -> Any:
             return jnp.zeros((), jnp.int32), jax.tree.map(lambda _: jnp.zeros((), jnp.int32), parameters)
@@ -150,11 +161,11 @@ class Round:
         arrays |= {WEIGHT_PREFIX + name: tensor for name, tensor in weights.items()}
         if spec.class_names is not None:
             arrays[CLASS_NAMES_KEY] = encode_row_names(spec.class_names)
-        if self._uses_loss:
+        if self._usage.uses_loss:
             arrays[SCALES_LOGITS_KEY] = np.array(True)
-        if self._step_count:
+        if self._usage.step_count:
             arrays[DRIFT_CORRECTED_KEY] = np.array(True)
-            arrays[STEP_COUNT_KEY] = np.array(self._step_count, np.float32)
+            arrays[STEP_COUNT_KEY] = np.array(self._usage.step_count, np.float32)
         update = Update(arrays, self._sample_count, version).omit_unchanged_tensors(
             spec, str(update_base.path)
         )
@@ -164,7 +175,7 @@ class Round:
                 + recipe.CORRECTION_DECAY * self._corrections.get(name, 0)
             )
             for name in self.parameters.keys() - update.omitted_names
-            if self._step_count
+            if self._usage.step_count
         }
         corrections = name_rows(pending, spec.class_names, spec.class_tensor_names)
         return update, DriftState(

@@ -34,6 +34,16 @@ class StoredReceipt(StoredRecord):
     round: int
 
 
+class RecipeUsage(StoredRecord):
+    """Whether a JAX training has called ``compute_loss``, and the ``step_count`` of its ``wrap_optimizer``.
+
+    Its checkpoints hold neither, and a process that resumes after the last step need not repeat the calls.
+    """
+
+    uses_loss: bool = False
+    step_count: int = 0
+
+
 class UnfinishedRound(StoredRecord):
     """A round that has started and has no update yet. Without a base, it trains the member's own weights.
 
@@ -46,6 +56,7 @@ class UnfinishedRound(StoredRecord):
     training_config_revision: int = 0
     training_id: Digest | None = None
     row_order: tuple[int, ...] | None = None
+    recipe_usage: RecipeUsage | None = None
 
 
 class TrainedCounts(StoredRecord):
@@ -159,6 +170,17 @@ class MemberState:
     def record_row_order(self, row_order: tuple[int, ...]) -> None:
         if (started := self.read_record().unfinished_round) is not None:
             self.record_round_start(started.model_copy(update={"row_order": row_order}))
+
+    def record_recipe_usage(self, training_id: str | None, usage: RecipeUsage) -> None:
+        """It has no effect unless ``training_id`` is that of the unfinished round."""
+        started = self.read_record().unfinished_round
+        if started is not None and started.training_id == training_id:
+            self.record_round_start(started.model_copy(update={"recipe_usage": usage}))
+
+    def read_recipe_usage(self, training_id: str | None) -> RecipeUsage:
+        started = self.read_record().unfinished_round
+        usage = started.recipe_usage if started is not None and started.training_id == training_id else None
+        return usage or RecipeUsage()
 
     def discard_unfinished_round(self) -> None:
         self._write_record(self.read_record(), unfinished_round=None)

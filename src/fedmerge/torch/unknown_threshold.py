@@ -13,6 +13,7 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.dtypes import Array
 from fedmerge.formats.model_export import OperatingPoint, UnknownThreshold
 from fedmerge.torch.data.batches import Batch, BatchUnpacker, merge_single_samples, parse_batch
+from fedmerge.torch.data.label_alignment import get_original_loader
 from fedmerge.torch.model.inference import compute_logits
 
 DEFAULT_REJECTION_RATE = 0.05
@@ -38,7 +39,7 @@ def read_unknown_batches(
 
 
 def _read_first_labels(labeled_loader: Iterable[Any]) -> Any:
-    match next(iter(labeled_loader), None):
+    match next(iter(get_original_loader(labeled_loader)), None):
         case (Tensor() | np.ndarray(), Tensor() | np.ndarray() | list() | tuple() as labels):
             return labels
     raise InvalidInputError(

@@ -96,6 +96,11 @@ class _RenumberedLoader:
         return batches if self._has_classes_as_labels else self.mapping.map_batches(batches)
 
 
+def get_original_loader(loader: Iterable[Any]) -> Iterable[Any]:
+    """Return the ``validation_loader`` for which ``align_validation_labels`` has returned ``loader``."""
+    return loader.loader if isinstance(loader, _RenumberedLoader) else loader
+
+
 def align_validation_labels(
     model: nn.Module,
     loader: Iterable[Any],

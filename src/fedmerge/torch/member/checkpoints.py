@@ -21,7 +21,10 @@ _COMPARED_ELEMENT_COUNT = 4096
 
 
 class RoundProgress(StoredRecord):
-    """What the steps from ``base`` have accumulated. It is the same on all ranks."""
+    """What the steps from ``base`` have accumulated. It is the same on all ranks.
+
+    Only ``cancelled_margin`` is each rank's own estimate, and any of them serves all ranks.
+    """
 
     base: str
     training_id: str | None = None
@@ -30,6 +33,7 @@ class RoundProgress(StoredRecord):
     estimated_counts: Mapping[str, float] = {}
     trained_counts: Mapping[str, float] = {}
     changed_names: tuple[str, ...] = ()
+    cancelled_margin: float | None = None
 
     @property
     def has_steps(self) -> bool:

@@ -23,6 +23,7 @@ from fedmerge.formats.spec import ModelSpec
 from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.model.classifier_rows import update_label_attributes
 from fedmerge.torch.model.inference import extract_logits
+from fedmerge.torch.model.problem_type import add_problem_type_hooks, remove_problem_type_hooks
 from fedmerge.torch.model.state import unwrap_model
 
 logger = logging.getLogger("fedmerge")
@@ -59,14 +60,15 @@ class RecipeLoss:
         """Return the gradient [N, rows] of Σ_i w_i loss(logits_i, t_i), for ``weighted_targets`` w_i t_i.
 
         Uniform smoothing would raise a class by the inverse of its prior, so the recipe's smoothing replaces
-        it. Its share is the label count times the smallest probability in the batch's targets.
+        it. Its share is the label count times the smallest probability in the batch's targets, or 0 with
+        a single label, whose probability is always 1.
         """
         self.call_count += 1
         weights = weighted_targets.sum(dim=1)
         if not (has_target := weights > 0).any():
             return torch.zeros_like(logits)
         targets = weighted_targets / weights.where(has_target, 1)[:, None]
-        floor = float(targets[has_target].min())
+        floor = float(targets[has_target].min()) if targets.shape[1] > 1 else 0.0
         smoothing = min(floor * targets.shape[1], 1.0)
         if smoothing < _MIN_ONE_HOT_PROBABILITY:
             targets = (targets - floor) / (1 - smoothing)
@@ -276,6 +278,7 @@ def add_logit_hook(
             module = root.get_submodule(weight_name.rpartition(".")[0])
             if mapping is not None:
                 update_label_attributes(root, mapping.label_names, weight_name)
+                add_problem_type_hooks(root)
         module.register_forward_hook(hook := LogitHook(rows, loss, row_order))
     return hook
 
@@ -291,6 +294,7 @@ def has_logit_hook(model: nn.Module) -> bool:
 
 def remove_logit_hooks(model: nn.Module) -> None:
     for module in model.modules():
+        remove_problem_type_hooks(module)
         for key, hook in list(module._forward_hooks.items()):
             if isinstance(hook, LogitHook):
                 del module._forward_hooks[key]

@@ -65,6 +65,7 @@ class ProgressTracker:
             estimated_counts=estimated_counts,
             trained_counts=trained_counts,
             changed_names=self._starting_weights.list_changed_names(),
+            cancelled_margin=self._trainer.get_cancelled_margin(),
         )
 
     def restore_progress(self, progress: RoundProgress) -> None:
@@ -73,6 +74,7 @@ class ProgressTracker:
             return
         self._data.restore_counts(progress.estimated_counts, progress.trained_counts)
         self._trainer.refresh_prior()
+        self._trainer.restore_cancelled_margin(progress.cancelled_margin)
         if progress.has_steps:  # The middle of a sorted stream need not resemble its start.
             self._data.stop_input_check()
         if (schedule := self._trainer.hooks.schedule) is not None:

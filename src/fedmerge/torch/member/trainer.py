@@ -237,6 +237,14 @@ class RoundTrainer:
     def get_round_mapping(self) -> ClassMapping | None:
         return self._get_round("get_round_mapping").mapping
 
+    def get_cancelled_margin(self) -> float | None:
+        return None if self._round is None else self._round.cancelled_margin
+
+    def restore_cancelled_margin(self, margin: float | None) -> None:
+        """Use a checkpoint's ``margin``, because a measurement on its trained rows would give 0."""
+        if self._round is not None and margin is not None and self.recipe.margin_warmup:
+            self._round.cancelled_margin = margin
+
     def arrange_rows(self, row_order: Sequence[int]) -> None:
         """Before the round's first step, move the catalog's row ``row_order[i]`` to row i of the model."""
         current = self._get_round("arrange_rows")

@@ -11,6 +11,7 @@ from fedmerge.errors import InvalidInputError
 from fedmerge.formats.catalog import RowNames, find_rows
 from fedmerge.formats.head import ClassTensors, HeadSpec
 from fedmerge.formats.model_file import ModelArrays
+from fedmerge.torch.model.problem_type import reset_problem_type
 from fedmerge.torch.model.sharding import is_gathered_parameter
 
 _ATTRIBUTE = "_fedmerge_classes"  # It holds plain tuples, so that it survives deepcopy and pickle.
@@ -53,6 +54,8 @@ def update_label_attributes(root: nn.Module, names: RowNames, weight_name: str) 
         attributes.update({key: len(names) for key in ("num_labels", "num_classes") if key in attributes})
         config: Any = attributes.get("config")
         if hasattr(config, "id2label"):
+            if (len(config.id2label or ()) == 1) != (len(names) == 1):
+                reset_problem_type(config)
             config.id2label = {row: name or f"LABEL_{row}" for row, name in enumerate(names)}
             config.label2id = {name: row for row, name in config.id2label.items()}
 
