@@ -92,11 +92,11 @@
 | Blinded repetitions exceed the bound | `tests/known_issues/test_privacy.py::test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bound` |
 | The noise of rare classes can be averaged away | `tests/known_issues/test_privacy.py::test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory` |
 | [An L2 penalty that overshoots 0 counts as a change](16-bit-decay-counts-as-change.md) | `tests/known_issues/test_privacy.py::test_l2_penalty_that_overshoots_zero_does_not_reveal_the_only_change_of_a_row` |
-| A repeated merge without a base is not blinded | `tests/known_issues/test_visible_changes.py::test_repeated_first_merge_without_an_initial_model_hides_an_absent_member` |
-| A repeated block of a matrix is not blinded | `tests/known_issues/test_visible_changes.py::test_repeated_block_of_a_matrix_does_not_reveal_that_of_an_absent_member` |
-| The noise is selected before the discounts | `tests/known_issues/test_visible_changes.py::test_repeated_merge_that_discounts_the_other_inputs_stays_within_the_bound` |
+| [A repeated merge without a base is not blinded](attempts-at-visible-changes.md) | `tests/known_issues/test_visible_changes.py::test_repeated_first_merge_without_an_initial_model_hides_an_absent_member` |
+| [A repeated block of a matrix is not blinded](attempts-at-visible-changes.md) | `tests/known_issues/test_visible_changes.py::test_repeated_block_of_a_matrix_does_not_reveal_that_of_an_absent_member` |
+| [The noise is selected before the discounts](attempts-at-visible-changes.md) | `tests/known_issues/test_visible_changes.py::test_repeated_merge_that_discounts_the_other_inputs_stays_within_the_bound` |
 | Many blinded repetitions exceed the bound | `tests/known_issues/test_visible_changes.py::test_eight_blinded_repetitions_stay_within_the_bound` |
-| The rounding of running statistics is limited | `tests/known_issues/test_visible_changes.py::test_running_means_of_the_only_undiscounted_input_are_hidden_as_by_a_third_input` |
+| [The rounding of running statistics is limited](attempts-at-visible-changes.md) | `tests/known_issues/test_visible_changes.py::test_running_means_of_the_only_undiscounted_input_are_hidden_as_by_a_third_input`<br>`tests/known_issues/test_visible_changes.py::test_bias_of_a_batch_norm_does_not_reveal_the_error_of_its_running_mean`<br>`tests/known_issues/test_visible_changes.py::test_running_variances_of_the_only_undiscounted_input_are_hidden_as_by_a_third_input` |
 
 ### Mistakes that resemble valid input
 

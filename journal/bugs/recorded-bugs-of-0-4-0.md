@@ -23,7 +23,7 @@ A row with two states has two cases. It counts here under the first of these tha
 | No fault | 1 | 1 |
 
 Four entries that were listed as limits had a possible fix, and became open bugs with new tests: A4, A27, A65 and A91. A34 joined its open bug.
-Six cases that only the manual's other pages mentioned became open bugs too: A50, A51 and A53 to A56. No fix was attempted for any of them.
+Six cases that only the manual's other pages mentioned became open bugs too: A50, A51 and A53 to A56. [Attempts at A51, A53, A54 and A56](attempts-at-visible-changes.md) were not kept.
 
 | Id | Subject | State | Test or reason |
 | --- | --- | --- | --- |

@@ -71,10 +71,8 @@ def test_repeated_first_merge_without_an_initial_model_hides_an_absent_member(st
     check_hidden([lost_change, run_round(3), create_change(0)], create_change(3))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PromiseViolationError, reason="The rounding ends at half a standard deviation."
-)
-def test_running_means_of_the_only_undiscounted_input_are_hidden_as_by_a_third_input():
+def merge_with_two_discounts():
+    """Return the changes of the merged model and of the only undiscounted input, and the merged tensors."""
     torch.manual_seed(0)
     model = nn.Sequential(nn.Linear(32, 256), nn.BatchNorm1d(256), nn.ReLU(), nn.Linear(256, 4))
     spec, base, updates = fedmerge.torch.derive_spec(model, torch.zeros(2, 32)), copy_model_arrays(model), []
@@ -89,6 +87,30 @@ def test_running_means_of_the_only_undiscounted_input_are_hidden_as_by_a_third_i
         updates.append(fedmerge.torch.create_update(model, [(inputs, labels)], base_model=base, noise_seed=0))
     prefixes = ("class_statistics/means", "weight/3.weight")
     updates[1:] = [scale_arrays(update, 20, p) for update, p in zip(updates[1:], prefixes, strict=True)]
-    result, name = merge_updates(spec, updates, base_model=base, thread_count=1), "1.running_mean"
+    result = merge_updates(spec, updates, base_model=base, thread_count=1)
     assert [0 < result.input_reports[u.digest].weight_factor < 1 / 4 for u in updates] == [False, True, True]
-    check_hidden([result.tensors[name] - base[name]], updates[0].tensors[name] - base[name], max_share=0.95)
+    changes = ({name: item.tensors[name] - base[name] for name in base} for item in (result, updates[0]))
+    return *changes, result.tensors
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="The rounding ends at half a standard deviation."
+)
+def test_running_means_of_the_only_undiscounted_input_are_hidden_as_by_a_third_input():
+    published, change, _ = merge_with_two_discounts()
+    check_hidden([published["1.running_mean"]], change["1.running_mean"], max_share=0.95)
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="The bias compensates for the rounding.")
+def test_bias_of_a_batch_norm_does_not_reveal_the_error_of_its_running_mean():
+    published, change, tensors = merge_with_two_discounts()
+    compensation = published["1.bias"] * np.sqrt(tensors["1.running_var"]) / tensors["1.weight"]
+    check_hidden([published["1.running_mean"], compensation], change["1.running_mean"], max_share=0.95)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=PromiseViolationError, reason="The rounding ends at half the variance."
+)
+def test_running_variances_of_the_only_undiscounted_input_are_hidden_as_by_a_third_input():
+    published, change, _ = merge_with_two_discounts()
+    check_hidden([published["1.running_var"]], change["1.running_var"], max_share=0.95)
