@@ -169,6 +169,7 @@ earlier one, and [the manual](../docs/README.md) describes the result. `bugs/` h
 - [Realistic tasks and fair baselines](design/fair-baselines.md)
 - [Data-rich tasks, and a peer with a refitted classifier](design/main-tasks.md)
 - [Image tasks that are hard to overfit](design/harder-image-tasks.md)
+- [Accuracy by algorithm, and 200 random federations](design/accuracy-by-algorithm.md)
 - [The comparison with Flower](design/flower-comparison.md)
 - [Fault testing](design/fault-testing.md)
 - [Recorded runs of the fault tests](design/recorded-fault-runs.md)

@@ -16,6 +16,6 @@ their refitted classifiers, on seed 100:
 | `catalog-hard-absent` | 48.6, 67.7, 72.9 | At most 0.01 |
 
 In the last, the absent members' exclusive classes gained 8 to 20 points in round 2, and changed by -7 to +4 in round 3. I did not
-rerun `absent-members`, on which docs/reference/accuracy.md reports a loss of up to 18 points in round 2.
+rerun `absent-members`, on which [the benchmark](../design/accuracy-by-algorithm.md#weaknesses) reports a loss of up to 18 points in round 2.
 
 **Test.** `tests/merge/classifier/test_accuracy.py` covers the calibration, the rows' length and classes without samples.

@@ -1,7 +1,7 @@
 # What the fixes to the merge cost
 
 **Accuracy.** `python -m benchmarks.quality --methods fedmerge --seeds 100 --set round_count=4` ran before the fixes (8392853) and
-after them; [docs/reference/accuracy.md](../../docs/reference/accuracy.md#after-the-fixes-to-the-merge) has the table. No deployed model of the five
+after them; [accuracy-by-algorithm.md](../design/accuracy-by-algorithm.md#after-the-fixes-to-the-merge) has the table. No deployed model of the five
 tasks with both runs is less accurate. After exchange 4, `catalog` has 93.6, as documented for that seed, and `product-images` 80.1
 instead of 79.8. The largest loss
 of a version itself, without the refitted classifier, is 0.5 points, in round 4 of `catalog-small`.
