@@ -8,7 +8,7 @@ so the loss of the third left none.
 **Cause.** The absent node counted as a holder of the latest model, so the restore did not [revert the removals](restore-deletes-removed-models.md).
 
 **Fix.** It reverts them unless a node that has answered, or the archive, has the latest model. It still does not roll back past an absent node's models, so retention would
-remove the restored ones again. The latest of them is exempt, until it is withdrawn or two later versions are approved.
+remove the restored ones again. The latest model on the disks is exempt, until it is withdrawn or two later versions are approved.
 
 **Cost.** One more stored model after such a restore.
 

@@ -30,7 +30,7 @@ from tests.support.catalogs import create_class_names
 from tests.support.commands import run_json_command
 from tests.support.federations import start_federation
 from tests.support.refits import run_measured_round, start_measured_federation
-from tests.support.restores import restore_backup, run_cluster_command
+from tests.support.restores import restore_backup, run_cluster_command, wait_until_logged
 from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 
@@ -271,6 +271,7 @@ def test_restore_keeps_a_removed_model_if_only_an_absent_node_can_have_later_one
     wait_until(lambda: not read_federation_retention(cluster, federation).has_undeleted_files, "the deletion")
     object_id = read_object_ids(cluster, federation, 7)["model"]
     wait_until(lambda: "node-3" in asyncio.run(read_holders(object_id)), "a replica on node-3")
+    wait_until_logged(cluster, "versions_removed")
     for name in cluster.nodes:
         cluster.restore_disk(name, tmp_path / name)
     monkeypatch.setattr(creation, "_REPORT_TIMEOUT_SECONDS", 0)

@@ -47,7 +47,7 @@ async def restore_removed_versions(
         return
     await _revert_removals(repository, config, plan, name)
     number = await find_version(counts_silent_nodes=False)
-    if number is not None and number not in (previous_number, await find_version(counts_silent_nodes=True)):
+    if number is not None and number != await find_version(counts_silent_nodes=True):
         await repository.run_transaction(partial(keep_version, number=number))
 
 
