@@ -3,6 +3,8 @@
 import socket
 import subprocess
 
+import pytest
+
 from fedmerge.cluster.certificates import CertificateAuthority
 from fedmerge.cluster.proxy_config import ProxyConfig
 from fedmerge.protocol.public_address import PublicAddress
@@ -11,10 +13,16 @@ from tests.support.waiting import DEFAULT_TIMEOUT_SECONDS
 UNRESOLVABLE_HOST = "a" * 64 + ".invalid"  # The label is too long for DNS, so the resolver sends no query.
 
 
-def test_haproxy_uses_the_address_that_a_name_had_when_its_configuration_was_generated(tmp_path, monkeypatch):
+@pytest.mark.parametrize("hosts", [["127.0.0.1"], ["::1", "127.0.0.1"]], ids=["IPv4", "dual stack"])
+def test_haproxy_uses_the_addresses_that_a_name_had_when_its_configuration_was_generated(
+    tmp_path, monkeypatch, hosts
+):
+    def resolve_host(host, port, **options):
+        return [(None, None, None, None, (address, port)) for address in hosts]
+
     files = CertificateAuthority.create().issue_certificate("node", "127.0.0.1", tmp_path)
-    resolve_host, path = socket.getaddrinfo, tmp_path / "haproxy.cfg"
-    monkeypatch.setattr(socket, "getaddrinfo", lambda _, port, **kw: resolve_host("127.0.0.1", port, **kw))
+    path = tmp_path / "haproxy.cfg"
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_host)
     with socket.create_server(("127.0.0.1", 0)) as node:
         port = node.getsockname()[1]
         urls, address = (
@@ -30,3 +38,4 @@ def test_haproxy_uses_the_address_that_a_name_had_when_its_configuration_was_gen
                     assert health_check.getpeername()[0] == "127.0.0.1"
             finally:
                 process.kill()
+    assert (f"ipv4@{UNRESOLVABLE_HOST}" in text) == (f"ipv6@{UNRESOLVABLE_HOST}" in text) == (len(hosts) == 2)

@@ -73,14 +73,25 @@ class ProxyConfig:
         ]
         for check in ("ready", "health"):
             lines += ["", f"backend fedmerge-{check}", f"    option httpchk GET /v1/{check}"]
-            lines += map(self._render_haproxy_server, self.node_urls)
+            lines += [line for name in self.node_urls for line in self._render_haproxy_servers(name)]
         return "\n".join(lines) + "\n"
 
-    def _render_haproxy_server(self, name: str) -> str:
-        """HAProxy resolves a name only at its start. If that fails, it uses today's address."""
-        line = f"    server {name} {urlsplit(self.node_urls[name]).netloc}"
-        addresses = self.node_addresses[name]
-        return f"{line} init-addr libc,{urlsplit('//' + addresses[0]).hostname}" if addresses else line
+    def _render_haproxy_servers(self, name: str) -> list[str]:
+        """HAProxy resolves a name only at its start, to one address. If that fails, it uses today's.
+
+        A node listens in one address family, so a name with both gets a server for each.
+        """
+        location = urlsplit(self.node_urls[name]).netloc
+        addresses = {
+            "ipv6" if address.startswith("[") else "ipv4": urlsplit(f"//{address}").hostname
+            for address in self.node_addresses[name]
+        }
+        return [
+            f"    server {name}:{family} {family}@{location} init-addr libc,{address}"
+            if len(addresses) > 1
+            else f"    server {name} {location} init-addr libc,{address}"
+            for family, address in addresses.items()
+        ] or [f"    server {name} {location}"]
 
     def render_nginx(self) -> str:
         """Return a top-level ``stream`` block, or with ``certificate_path`` blocks for the ``http`` block."""

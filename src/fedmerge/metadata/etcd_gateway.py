@@ -13,7 +13,7 @@ import random
 import ssl
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any, Self
@@ -68,6 +68,12 @@ class EtcdFullError(EtcdUnavailableError):
 
 def derive_member_name(client_url: str) -> str:
     return URL(client_url).authority
+
+
+def _derive_member_url(name: str) -> str:
+    """A name has no brackets around an IPv6 address."""
+    host, _, port = name.rpartition(":")
+    return f"https://[{host}]:{port}" if ":" in host else f"https://{name}"
 
 
 def _verify_record(item: dict[str, Any]) -> dict[str, Any]:
@@ -270,10 +276,11 @@ class EtcdGateway:
                 request = {"targetID": successor_id}
                 await self.call_member(url, "/v3/maintenance/transfer-leadership", request)
 
-    async def list_member_urls(self) -> list[str]:
+    async def list_member_urls(self, excluded_urls: Iterable[str]) -> list[str]:
         """A first voter that never ran has a name, but no client URL. A new learner has neither."""
         members = (await self.call("/v3/cluster/member/list", {}))["members"]
-        return [f"https://{member['name']}" for member in members if member.get("name")]
+        names = {member["name"] for member in members if member.get("name")}
+        return sorted(map(_derive_member_url, names - set(map(derive_member_name, excluded_urls))))
 
     async def close(self) -> None:
         await cancel_tasks(list(self._detached_attempts))

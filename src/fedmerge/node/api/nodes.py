@@ -14,6 +14,7 @@ from fedmerge.membership.records import (
 )
 from fedmerge.membership.topology import get_replica_setting, list_zones
 from fedmerge.membership.transitions import check_transition
+from fedmerge.metadata.etcd_gateway import derive_member_name
 from fedmerge.metadata.transactions import StoreTransaction
 from fedmerge.node.api.call import Call
 from fedmerge.node.config import EtcdConfig
@@ -154,12 +155,13 @@ async def _find_voting_urls(node: NodeContext) -> list[str]:
 async def _find_retired_voter_urls(node: NodeContext, records: list[NodeRecord]) -> tuple[str, ...]:
     if not isinstance(node.config.metadata, EtcdConfig):
         return ()
-    voter_urls = {record.etcd_url for record in records if record.is_voter}
+    voter_urls = {record.etcd_url for record in records if record.is_voter and record.etcd_url}
     async with node.config.create_etcd_gateway() as gateway:
-        return tuple(sorted(set(await gateway.list_member_urls()) - voter_urls))
+        return tuple(await gateway.list_member_urls(excluded_urls=voter_urls))
 
 
 async def _check_member_removed(node: NodeContext, retired: NodeRecord, records: list[NodeRecord]) -> None:
-    if retired.etcd_url in await _find_retired_voter_urls(node, records):
+    names = map(derive_member_name, await _find_retired_voter_urls(node, records))
+    if retired.etcd_url and derive_member_name(retired.etcd_url) in names:
         message = f"The etcd member {retired.etcd_url} of the retired node {retired.name} is not removed yet."
         raise UnavailableError("voter_not_removed", message)
