@@ -3,6 +3,7 @@ import shutil
 import pytest
 
 from fedmerge.membership.records import NodeState
+from tests.known_issues.support import PromiseViolationError, check_promise
 from tests.storage.storage_cluster import Upload, create_update, is_object_lost, wait_for_replicas
 from tests.support.waiting import wait_until_async
 
@@ -157,3 +158,24 @@ async def test_primary_node_fetches_the_chunks_that_it_missed_while_it_was_down(
     await wait_until_async(is_recorded)
     assert primary in cluster.list_holders(upload.object_id, 0)
     await upload.assert_readable(cluster.get_storage(primary))
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="A lost chunk keeps its recorded nodes.")
+async def test_a_drain_completes_although_a_chunk_is_corrupt_on_all_holders(start_cluster):
+    cluster = await start_cluster(node_count=4, min_scrub_interval_seconds=3600)
+    upload, storage = await cluster.store_upload(), cluster.get_storage("node0")
+    holders = (await storage.get_object(upload.object_id)).replicas[0]
+    for name in holders:
+        cluster.corrupt_replica(name, upload.object_id, 0)
+    await cluster.set_state(holders[0], NodeState.DRAINING)
+
+    async def count_replicas():
+        return (await storage.get_health()).replica_count_by_node[holders[0]]
+
+    async def is_repair_recorded():
+        missing_indices = (await storage.get_object(upload.object_id)).missing_indices
+        return missing_indices == (0,) and await count_replicas() <= 1
+
+    await wait_until_async(is_repair_recorded)
+    replica_count = await count_replicas()
+    check_promise(replica_count == 0, f"The draining node keeps {replica_count=}, which no node can copy.")

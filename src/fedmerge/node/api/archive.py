@@ -36,10 +36,10 @@ async def configure_archive(call: Call) -> None:
     new_id = hashlib.sha256(repr(call.request_id).encode()).hexdigest()[:32]  # The same in every attempt.
     with closing(Archive(settings)) as archive:
         try:
-            identity, abandoned_number = await _check_archive(node, archive, new_id, request)
+            stored_identity, identity, abandoned_number = await _check_archive(node, archive, new_id, request)
             current, copied = await node.repository.read_record(ARCHIVE_KEY), _NO_CHUNKS
-            if not request.abandons_data:
-                await archive.write_identity(identity)
+            if not request.abandons_data:  # Tests the write access, and stops no cluster's writes.
+                await archive.write_identity(stored_identity or identity)
             if current and current.archive_id == identity.archive_id and _is_moved(current, settings):
                 copied = await archive.list_chunks()
         except (UnavailableError, IntegrityError) as error:
@@ -70,7 +70,8 @@ async def configure_archive(call: Call) -> None:
 
     details = {"abandons_data": True} if request.abandons_data else {}
     await call.run_command(write_record)
-    if request.abandons_data:  # Only now has a second admin agreed, if the cluster requires one.
+    # Only now is the record committed, with a second admin's approval if the cluster requires one.
+    if request.abandons_data or stored_identity not in (None, identity):
         with closing(Archive(settings)) as archive:
             await archive.write_identity(identity)
 
@@ -82,26 +83,26 @@ def _is_moved(record: ArchiveRecord, settings: ArchiveSettings) -> bool:
 
 async def _check_archive(
     node: NodeContext, archive: Archive, new_id: str, request: ArchiveConfiguration
-) -> tuple[Identity, int | None]:
-    """Return the identity with this cluster's epoch, and the number of the epoch that ``request`` gives up.
+) -> tuple[Identity | None, Identity, int | None]:
+    """Return the stored identity, the new one, and the number of the epoch that ``request`` gives up.
 
-    Writing that identity stops any other cluster's writes.
+    The new identity has this cluster's epoch, so writing it stops any other cluster's writes.
     """
     await archive.prepare_location()
-    identity, latest = await _find_identity(archive), await segments.find_latest_segment(archive)
+    stored, latest = await _find_identity(archive), await segments.find_latest_segment(archive)
     state = await read_current_state(node.repository.store)
     if (epoch := state.get_record(EPOCH_KEY)) is None:
         raise UnavailableError("commit_log_unavailable", "No node has started its commit log yet.")
-    if identity and identity.epoch.cluster_id != epoch.cluster_id:
+    if stored and stored.epoch.cluster_id != epoch.cluster_id:
         message = f"{archive.settings.url} is the archive of another cluster. Choose an empty one."
         raise ConflictError("archive_in_use", message)
     abandoned_number = latest.epoch_number if latest and request.abandons_data else None
     await check_succession(archive, latest, state, abandoned_number)
-    identity = Identity(archive_id=identity.archive_id if identity else new_id, epoch=epoch)
+    identity = Identity(archive_id=stored.archive_id if stored else new_id, epoch=epoch)
     previous = await node.repository.read_record(ARCHIVE_KEY)
     if previous and previous.archive_id != identity.archive_id:
         await _require_unneeded(node, previous)  # The directory can be its empty mount point.
-    return identity, abandoned_number
+    return stored, identity, abandoned_number
 
 
 async def _find_identity(archive: Archive) -> Identity | None:

@@ -11,9 +11,9 @@ from functools import partial
 from fedmerge.archive.files import Archive
 from fedmerge.archive.records import ARCHIVE_KEY, PROGRESS_KEY, ArchiveProgress
 from fedmerge.concurrency import TaskSet, repeat_step
-from fedmerge.errors import FedmergeError
+from fedmerge.errors import FedmergeError, UnavailableError
 from fedmerge.metadata.snapshots import EPOCH_KEY, Epoch
-from fedmerge.metadata.store import Entry, KeyUnchanged, MetadataStore, Put
+from fedmerge.metadata.store import Delete, Entry, KeyUnchanged, MetadataStore, Put
 from fedmerge.node.archive.grouping_store import GroupingStore
 from fedmerge.node.archive.log_shipping import LogShipper
 from fedmerge.node.archive.object_sync import ObjectSynchronizer
@@ -81,6 +81,7 @@ class _Archiver:
             self._get_time,
             objects.copier.is_uncopyable,
             node.commit_log.wait_until_logged,
+            self._check_objects,
         )
         self._shipper.shipped_until = complete_until
         self._offloader = Offloader(node, store, objects.object_index, record.archive_id, guard)
@@ -99,6 +100,18 @@ class _Archiver:
             for step in steps:
                 group.create_task(self._repeat_and_record(step))
             group.create_task(repeat_step(self._report_progress, _POLL_INTERVAL_SECONDS))
+
+    async def _check_objects(self, has_lost_file: bool) -> bool:
+        """Storage that has lost a segment can have lost any chunk, and can hold erased data again.
+
+        So archiving restarts without its progress, as after a move. That also cancels the running copies.
+        """
+        if not has_lost_file:
+            return await self._objects.run_first_listing()
+        restart = Put(ARCHIVE_KEY.path, ARCHIVE_KEY.encode_record(self._record))
+        await self._store.commit([self._guard], [restart, Delete(PROGRESS_KEY.path)])
+        message = f"The archive {self._record.settings.url} has lost metadata files. Listing all its chunks."
+        raise UnavailableError("archive_unavailable", message)
 
     async def _offload_objects(self) -> None:
         if self._shipper.is_successor:

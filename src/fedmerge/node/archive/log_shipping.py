@@ -32,6 +32,8 @@ class LogShipper:
     Nothing else may read changes from ``store``. A change is written after the objects that it records,
     unless ``is_uncopyable`` holds for their ids. It is also logged before that, so a complete recovery
     continues the archive. Nothing may change the archive until ``is_successor``.
+
+    ``check_objects(has_lost_file)`` precedes each snapshot, and returns whether it has changed any record.
     """
 
     def __init__(
@@ -43,6 +45,7 @@ class LogShipper:
         get_time: Callable[[], float],
         is_uncopyable: Callable[[str], bool],
         wait_until_logged: Callable[[int], Awaitable[None]],
+        check_objects: Callable[[bool], Awaitable[bool]] | None = None,
     ) -> None:
         self.shipped_until = 0.0
         self.shipped_revision = 0
@@ -54,6 +57,7 @@ class LogShipper:
         self._abandoned_epoch_number = record.abandoned_epoch_number
         self._get_time = get_time
         self._wait_until_logged = wait_until_logged
+        self._check_objects = check_objects
         self._superseded_names: set[str] = set()
         self._held = HeldChanges(is_uncopyable)
         self._revision = 0  # Of the last read, or 0 if only a snapshot can continue the archive.
@@ -131,6 +135,8 @@ class LogShipper:
         state = await read_current_state(self._store)
         await check_succession(self._archive, latest, state, self._abandoned_epoch_number)
         self.is_successor = True
+        if self._check_objects and await self._check_objects(await self._has_lost_file()):
+            state = await read_current_state(self._store)
         return Changes(dict(state.entries), state.revision)
 
     async def _write_ready_batch(self) -> bool:
@@ -178,8 +184,21 @@ class LogShipper:
         if listed_names - chain_names - superseded_names:
             return False
         self._superseded_names |= superseded_names
+        return await self._are_files_intact(chain_names - listed_names)
+
+    async def _has_lost_file(self) -> bool:
+        """Whether a file of the chain is missing, although no other coordinator's snapshot supersedes it."""
+        if not self._chain:
+            return False
+        unlisted_names = self._list_chain_names() - await segments.list_file_names(self._archive)
+        if await self._are_files_intact(unlisted_names):
+            return False
+        listed_chain = await segments.list_chain(self._archive)
+        return not listed_chain or listed_chain[0].position <= self._chain[0].position
+
+    async def _are_files_intact(self, names: set[str]) -> bool:
         try:
-            for name in chain_names - listed_names:
+            for name in names:
                 await self._archive.read_file(name)
         except (IntegrityError, NotFoundError):
             return False

@@ -76,6 +76,17 @@ class ObjectSynchronizer:
         )
         return [entry.stored_object for entry in entries]
 
+    async def run_first_listing(self) -> bool:
+        """Mark the absent objects as pending, so that a snapshot waits for them. Return whether one can be.
+
+        A failure delays no snapshot. ``synchronize_objects`` then repeats the listing and reports the error.
+        """
+        if self._listing_time > -math.inf:
+            return False
+        with suppress(FedmergeError):
+            return await self._list_present_objects()
+        return True
+
     async def synchronize_objects(self, shipper: LogShipper) -> None:
         """A failed deletion delays no copy, and is raised after their start."""
         if time.monotonic() >= self._deletion_retry_time:
@@ -94,7 +105,7 @@ class ObjectSynchronizer:
             raise first_error.with_traceback(None)
 
     async def _find_pending_objects(self) -> None:
-        now = self._node.clock.get_time()
+        now, is_listed = self._node.clock.get_time(), self._listing_time > -math.inf
         self.copier.remove_finished_tasks()
         await self.object_index.refresh()
         self._pending_times = {
@@ -102,7 +113,7 @@ class ObjectSynchronizer:
             for object_id, entry in self.object_index.entries.items()
             if is_pending(entry.stored_object, self._archive_id)
         }
-        if self._listing_time > -math.inf:
+        if is_listed:
             self._refresh_time = now
 
     async def _start_copies(self) -> None:
@@ -137,11 +148,12 @@ class ObjectSynchronizer:
             e.revision for e in deletions.entries if Deletion.decode_stored(e.value).state == "collecting"
         ]
         needs_snapshot = max(revisions, default=0) > shipper.snapshot_revision
-        is_listing_due = time.monotonic() >= self._listing_time + _LISTING_INTERVAL_SECONDS
-        if needs_snapshot or is_listing_due:
+        was_listing_due = self._is_listing_due()
+        if needs_snapshot or was_listing_due:
             await shipper.ship_changes(needs_snapshot)  # It raises if the archive has later metadata.
         erasure_revision = max((item for item in revisions if item <= shipper.snapshot_revision), default=0)
-        if erasure_revision > self._listed_revision or is_listing_due:
+        # ``ship_changes`` can have run the first listing.
+        if erasure_revision > self._listed_revision or (was_listing_due and self._is_listing_due()):
             await self._list_present_objects()
             self._listed_revision = max(self._listed_revision, erasure_revision)
         present_ids, index = self._present_ids.copy(), self.object_index
@@ -167,6 +179,9 @@ class ObjectSynchronizer:
         elif unrecorded_ids - self._searched_ids:
             await self._node.history.restore_tombstones(unrecorded_ids)
             self._searched_ids = unrecorded_ids
+
+    def _is_listing_due(self) -> bool:
+        return time.monotonic() >= self._listing_time + _LISTING_INTERVAL_SECONDS
 
     async def _delete_objects(self, object_ids: set[str]) -> None:
         """Raise the first error after all attempts."""
@@ -195,10 +210,11 @@ class ObjectSynchronizer:
             OBJECT_DIRECTORY, lambda name: is_object_id(name) and name not in kept_ids
         )
 
-    async def _list_present_objects(self) -> None:
+    async def _list_present_objects(self) -> bool:
         """Find what a paused node wrote after a deletion, and which archived objects are absent.
 
         The first listing after a move or a restore checks each chunk, and later ones only each directory.
+        Return whether a chunk is absent.
         """
         await self.object_index.refresh()
         chunk_counts = self.object_index.count_archived_chunks(self._archive_id)
@@ -225,3 +241,4 @@ class ObjectSynchronizer:
                     changes = {"archive_id": None, "unarchived_indices": ()}
                 await change_object(self._store, object_id, [self._guard], **changes)
         self._listing_time = time.monotonic()
+        return any(absent.values())

@@ -8,8 +8,9 @@ from functools import partial
 
 from fedmerge.metadata.store import MAX_TRANSACTION_OPERATIONS, Delete
 from fedmerge.rounds import merge_requests, uploads
+from fedmerge.rounds.history.reader import PageLostError
 from fedmerge.rounds.keys import FederationKeys
-from fedmerge.rounds.records import CleanupCursor, Federation, Version
+from fedmerge.rounds.records import CleanupCursor, Federation, Upload, Version
 from fedmerge.rounds.repository import Repository, Transaction
 from fedmerge.rounds.versions import read_version
 
@@ -25,13 +26,23 @@ async def delete_pruned_inputs(
     listing = await repository.store.list_prefix(FederationKeys(name).version_prefix)
     versions = await asyncio.to_thread(lambda: [Version.decode_stored(e.value) for e in listing.entries])
     required_ids: set[str] = set()
+    uploads_by_input: dict[tuple[str, str], list[Upload]] = {}
     for manifest in (version.manifest for version in versions):
         is_pruned = manifest.version <= federation.pruned_through_version
         if manifest.version > cursor.pruned_version and (
             manifest.inputs if is_pruned else manifest.carried_inputs
         ):
-            request = await merge_requests.read_version_request(repository, federation, manifest.version)
-            upload_ids = {item.upload_id for item in request.inputs if item.upload_id}
+            try:
+                request = await merge_requests.read_version_request(repository, federation, manifest.version)
+                upload_ids = {item.upload_id for item in request.inputs if item.upload_id}
+            except PageLostError:
+                uploads_by_input = uploads_by_input or await _group_uploads(repository, name)
+                upload_ids = {
+                    upload.upload_id
+                    for item in (*manifest.inputs, *manifest.carried_inputs)
+                    for upload in uploads_by_input.get((item.member, item.digest), ())
+                    if upload.round <= manifest.round
+                }
             (candidate_ids if is_pruned else required_ids).update(upload_ids)
 
     async def delete_input(transaction: Transaction, upload_id: str) -> None:
@@ -46,6 +57,15 @@ async def delete_pruned_inputs(
         "spared_upload_ids": tuple(sorted(candidate_ids & required_ids)),
     }
     return cursor.model_copy(update=changes)
+
+
+async def _group_uploads(repository: Repository, name: str) -> dict[tuple[str, str], list[Upload]]:
+    """Return the uploads by member and digest, which identify a manifest's inputs without its request."""
+    listing = await repository.store.list_prefix(FederationKeys(name).upload_prefix)
+    groups: dict[tuple[str, str], list[Upload]] = {}
+    for upload in await asyncio.to_thread(lambda: [Upload.decode_stored(e.value) for e in listing.entries]):
+        groups.setdefault((upload.member, upload.digest), []).append(upload)
+    return groups
 
 
 async def delete_pruned_records(
