@@ -122,6 +122,8 @@
 | An average of Lightning checkpoints has the wrong class order | `tests/integrations/test_row_order.py::test_average_of_checkpoints_in_a_round_of_the_script_keeps_its_classes` |
 | A script's own `state_dict` has the catalog's order | `tests/integrations/test_row_order.py::test_state_dictionary_in_a_round_of_the_script_follows_its_labels` |
 | [The rows of a barely trained own classifier are permuted](own-classifier-rows.md) | `tests/torch/test_own_weights.py::test_logits_of_the_labels_survive_the_start_and_a_restart` |
+| [Many samples of one misclassified label shift a checkpoint's rows](one-sample-shifts-rows.md) | `tests/torch/test_own_weights.py::test_one_misclassified_label_does_not_shift_the_rows` |
+| [The fine-tuning on a balanced stream has the prior of `class_counts`](fine-tuning-batch-prior.md) | `tests/torch/test_deployed_model.py::test_fine_tuning_has_the_prior_of_balanced_batches_despite_class_counts` |
 | A frozen, merged `peft` model skips a version's adapters | `tests/torch/test_peft_exports.py::test_unmerged_weights_load_into_a_frozen_merged_model_with_other_base_weights` |
 | A copy of a killed export has dangling links | `tests/client/test_file_switch.py::test_visible_entries_of_a_killed_export_are_complete` |
 | `open` can fail during an export | `tests/client/test_file_switch.py::test_open_that_is_preempted_until_the_export_ends_resolves_its_link` |
@@ -333,6 +335,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [The objective held the merge's own output](circular-objective.md)
 - [The guard published a plain mean that erased the classes without samples](guard-erases-absent-classes.md)
 - [A script with one label did not train its class](one-label-script.md)
+- [A merged `peft` baseline was scored with its adapter applied twice](merged-baseline-adapter-applied-twice.md)
 - [A resumed round lost a part of its recipe](resumed-round-loses-recipe-state.md)
 - [Bare unknown inputs were refused beside a renumbered validation set](unknown-inputs-beside-renumbered-validation.md)
 - [Adapters that peft had widened were refused after the training](widened-adapters-lose-round.md)

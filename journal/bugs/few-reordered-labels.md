@@ -9,8 +9,8 @@
 reordered labels' samples answer the second, and the test needed 10 of them. A retired class counted as an error in the catalog's order only.
 
 **Fix.** `torch/member/row_order.py` separates the questions. If the sign test is undecided, all labels show whether the classifier is trained.
-If it is, the batches with up to 16 samples of each reordered label are looked up, and the order with more correct predictions wins, by any
-margin. So `start_round` does not lower a trained model's accuracy on those samples. A tie keeps the default and warns. Retired classes count
+If it is, the batches with up to 16 samples of each reordered label are looked up, and the order with more correct predictions wins, by a
+[minimum margin](one-sample-shifts-rows.md). A tie or a smaller margin keeps the default and warns. Retired classes count
 like the others.
 
 **Rejected.** Taking the labels' order unless the state directory has seen a round. Members that share a seed or a checkpoint in the catalog's

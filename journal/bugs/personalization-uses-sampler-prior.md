@@ -6,7 +6,7 @@
 
 **Cause.** Every stage used the prior of the training batches, although only the fine-tuning's loss reads those batches.
 
-**Fix.** That loss keeps the sampler's prior. The held-out evaluation and the classifier's bias get the data set's, like the scores.
+**Fix.** That loss keeps [the batches' prior](fine-tuning-batch-prior.md). The held-out evaluation and the classifier's bias get the data set's, like the scores.
 
 **Cost.** None.
 

@@ -59,3 +59,30 @@ def test_trainer_with_one_label_trains_and_exports_a_classifier(create_federatio
     config = transformers.AutoConfig.from_pretrained(tmp_path / "store")
     assert list(config.id2label.values()) == CLASS_NAMES
     assert config.problem_type in (None, "single_label_classification")
+
+
+class ModelWrapper(torch.nn.Module):
+    def __init__(self, model):
+        super().__init__()
+        self.model, self.config = model, model.config
+
+    def forward(self, pixel_values):
+        return self.model(pixel_values=pixel_values)
+
+
+@pytest.mark.parametrize("create", [create_model, create_lora_model])
+def test_submodule_with_one_label_trains_a_classifier(create_federation, tmp_path, create):
+    paths = ImageFederation(create_federation, tmp_path, lambda count: ModelWrapper(create(count))).paths
+    member = fedmerge.torch.Member(
+        paths[0], wrapper := ModelWrapper(create(1)), BATCHES, class_names=["rice"]
+    )
+    member.start_round()
+    member.adapt_logits()
+    member.attach_optimizer(optimizer := create_optimizer(wrapper.train()))
+    for images, labels in BATCHES * (STEP_COUNT // len(BATCHES)):
+        optimizer.zero_grad()
+        wrapper.model(pixel_values=images, labels=labels).loss.backward()
+        optimizer.step()
+    assert wrapper.config.problem_type is None
+    member.finish_round()
+    assert_same_weights(member, train_member(paths[1], ModelWrapper(create(1))))

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 import torch
-from torch.utils.data import DataLoader, TensorDataset, WeightedRandomSampler
+from torch.utils.data import DataLoader, IterableDataset, TensorDataset, WeightedRandomSampler
 
 import fedmerge
 import fedmerge.torch
@@ -188,6 +188,36 @@ def test_personalized_model_has_the_class_prior_of_the_data_set_and_not_of_the_s
     member.load_version(1, personalize=True)
     accuracy = (model(inputs).argmax(dim=1) == labels).double().mean()
     assert accuracy > 0.8  # The most frequent class has 85% of the samples.
+    assert 0.15 < torch.stack(batch_priors).min() < torch.stack(batch_priors).max() < 0.35
+
+
+class BatchStream(IterableDataset):
+    def __init__(self, loader):
+        self.loader = loader
+
+    def __iter__(self):
+        return iter(self.loader)
+
+
+STREAM_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A stream has no indices.")
+
+
+@pytest.mark.parametrize("is_stream", [False, pytest.param(True, marks=STREAM_FAILURE)])
+def test_fine_tuning_has_the_prior_of_balanced_batches_despite_class_counts(alliance, monkeypatch, is_stream):
+    def record_batch_prior(logits, labels, log_prior, **options):
+        batch_priors.append(log_prior.softmax(dim=0))
+        return compute_loss(logits, labels, log_prior, **options)
+
+    batch_priors = []
+    monkeypatch.setattr(fine_tuning, "compute_loss", record_batch_prior)
+    generator, labels = torch.Generator().manual_seed(0), (torch.arange(1000) % 20 - 16).clamp(min=0)
+    inputs, counts = CENTERS[labels] + 6 * torch.randn(1000, 6, generator=generator), labels.bincount()
+    sampler = WeightedRandomSampler(1 / counts[labels], 1000, generator=generator)
+    loader = DataLoader(TensorDataset(inputs, labels), 50, sampler=sampler)
+    if is_stream:
+        loader = DataLoader(BatchStream(loader), None)
+    member = Member(alliance.paths[0], create_model(), loader, class_names=CLASS_NAMES, class_counts=counts)
+    member.load_version(1, personalize=True)
     assert 0.15 < torch.stack(batch_priors).min() < torch.stack(batch_priors).max() < 0.35
 
 

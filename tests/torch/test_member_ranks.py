@@ -19,6 +19,7 @@ from fedmerge.torch.data.samplers import unwrap_loader
 from fedmerge.torch.member import base_monitor, process_groups, reviewer
 from fedmerge.torch.member.ranks import RankGroup
 from fedmerge.torch.member.shared_loaders import run_with_shared_loaders
+from fedmerge.torch.personalization import fine_tuning
 from tests.torch.stream_training import (
     BATCH_SIZE,
     CENTERS,
@@ -299,6 +300,33 @@ def personalize_with_sorted_shards(rank, directory, config):
 
 def test_personalization_fits_the_classes_of_every_rank(federation, tmp_path):
     run_ranks(personalize_with_sorted_shards, tmp_path, federation.paths[0])
+
+
+def personalize_with_balanced_samplers(rank, directory, config):
+    def record_batch(logits, labels, log_prior, **options):
+        batch_labels.append(labels)
+        batch_priors.append(log_prior.softmax(dim=0))
+        return compute_loss(logits, labels, log_prior, **options)
+
+    compute_loss, fine_tuning.compute_loss = fine_tuning.compute_loss, record_batch
+    torch.manual_seed(rank)
+    labels = (torch.arange(1000) % 20 - 16).clamp(min=0)
+    dataset = torch.utils.data.TensorDataset(CENTERS[labels] + torch.randn(1000, CENTERS.shape[1]), labels)
+    sampler = torch.utils.data.WeightedRandomSampler(1 / labels.bincount()[labels], 1000)
+    loader = torch.utils.data.DataLoader(dataset, 50, sampler=sampler)
+    for sharding in ("disjoint", "replicated"):
+        batch_labels, batch_priors = [], []
+        member = fedmerge.torch.Member(
+            config, create_model(), loader, class_names=CLASS_NAMES, sharding=sharding
+        )
+        member.load_version(0, personalize=True)
+        if rank == 0:
+            counts = torch.cat(batch_labels).bincount()
+            torch.testing.assert_close(batch_priors[0], counts / counts.sum(), atol=0.1, rtol=0)
+
+
+def test_personalization_has_the_prior_of_its_batches_with_balanced_samplers(federation, tmp_path):
+    run_ranks(personalize_with_balanced_samplers, tmp_path, federation.paths[0])
 
 
 def read_shared_loaders(rank, directory):

@@ -181,3 +181,39 @@ def test_swapped_label_with_one_sample_is_predicted_with_the_statistics_of_its_b
     batches = [(inputs[:199], torch.arange(199))]
     fedmerge.torch.Member(config, model, batches, class_names=SWAPPED_NAMES).start_round()
     assert model(inputs).argmax(dim=1).tolist() == SWAPPED_ROWS.tolist()
+
+
+INSERTED_ROWS = torch.tensor([*range(100), 199, *range(100, 199)])
+
+
+def start_with_inserted_class(federation, moved_labels, predicted_rows):
+    """Return the row to which ``start_round`` moves each row. The catalog's last class has label 100."""
+    labels, rows = (torch.tensor([*range(100), *values]) for values in (moved_labels, predicted_rows))
+    config, model = federation.config_paths["member-00"], create_identity_model()
+    loader, names = create_loader("list", rows, labels), [PRODUCT_NAMES[row] for row in INSERTED_ROWS]
+    fedmerge.torch.Member(config, model, loader, class_names=names).start_round()
+    return model(torch.eye(200)).argmax(dim=1).tolist()
+
+
+@pytest.mark.parametrize(
+    "sample_count",
+    [
+        1,
+        8,
+        pytest.param(
+            40,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="The predictions equal those of the labels' order."
+            ),
+        ),
+    ],
+)
+def test_one_misclassified_label_does_not_shift_the_rows(product_federation, caplog, sample_count):
+    labels = [100] * sample_count
+    assert start_with_inserted_class(product_federation, labels, labels) == list(range(200))
+    assert "100 labels, such as 'product-199', have another index in the catalog" in caplog.text
+
+
+def test_three_of_many_moved_labels_decide_the_row_order(product_federation):
+    labels = [100, 150, 199]
+    assert start_with_inserted_class(product_federation, labels, labels) == INSERTED_ROWS.tolist()

@@ -150,3 +150,20 @@ def test_merged_model_scores_like_its_own_published_weights(tmp_path):
     expected = fedmerge.torch.score_models(model, tmp_path / "model", batches)
     model.merge_adapter()
     assert fedmerge.torch.score_models(model, tmp_path / "model", batches) == expected
+
+
+@pytest.mark.parametrize("is_head_trainable", [False, True])
+def test_merged_baseline_keeps_its_score_after_load_version(create_federation, tmp_path, is_head_trainable):
+    torch.manual_seed(0)
+    model = create_lora_model()
+    path = CatalogFederation(create_federation, tmp_path, model).paths[0]
+    model.requires_grad_(False).merge_adapter()
+    model.head.requires_grad_(is_head_trainable)
+    inputs = 3 * torch.randn(500, CENTERS.shape[1])
+    batches = [(inputs, model(inputs).argmax(dim=1))]
+    member = fedmerge.torch.Member(
+        path, model, batches, class_names=CLASS_NAMES, validation_loader=batches, baseline_model=model
+    )
+    member.load_version(0)
+    assert not model.hidden.merged
+    assert member.compare_versions([0]).baseline.score == 1

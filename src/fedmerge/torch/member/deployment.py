@@ -131,6 +131,6 @@ class Deployment:
                 self._source.unpack_batch,
                 mapping,
                 self._training.compute_scoring_prior,
-                self._trainer.compute_log_prior,
+                self._training.compute_shard_prior,
             )
         return arrays

@@ -278,7 +278,7 @@ def add_logit_hook(
             module = root.get_submodule(weight_name.rpartition(".")[0])
             if mapping is not None:
                 update_label_attributes(root, mapping.label_names, weight_name)
-                add_problem_type_hooks(root)
+                add_problem_type_hooks(root, weight_name)
         module.register_forward_hook(hook := LogitHook(rows, loss, row_order))
     return hook
 

@@ -32,6 +32,7 @@ logger = logging.getLogger("fedmerge")
 
 _STREAM_SAMPLE_LIMIT = 512
 _SAMPLE_COUNT_PER_MOVED_LABEL = 16
+_MIN_LABEL_MARGIN = 3
 _MIN_TRAINED_HIT_COUNT = 10
 _MAX_UNTRAINED_RECALL_SUM = 4.0
 """If the rows are unrelated to the labels, the sum's mean and standard deviation are at most about 1."""
@@ -40,7 +41,7 @@ _MAX_UNTRAINED_RECALL_SUM = 4.0
 def infer_label_order(root: nn.Module, source: DataSource, mapping: ClassMapping, default: bool) -> bool:
     """Whether the rows of the isolated ``root`` are in label order, and not in that of ``mapping``.
 
-    A trained classifier gets the order with more correct predictions. An untrained one gets ``default``.
+    The result is ``default``, unless the classifier is trained and its predictions show the other order.
     """
     mapping, loader = replace(mapping, ignored_names=frozenset()), source.loader  # A retired class has a row.
     if not (is_indexed_loader(loader) or isinstance(loader, Sequence)):  # It can be endless.
@@ -57,11 +58,14 @@ def infer_label_order(root: nn.Module, source: DataSource, mapping: ClassMapping
     is_moved = mapping.label_rows.numpy() != np.arange(len(mapping.label_names))
     labels, predictions = predict_batches(root, _read_moved_batches(root, source, is_moved))
     label_hits, catalog_hits = _compute_hits(mapping, labels, predictions)
-    if label_hits.sum() != catalog_hits.sum():
-        return bool(label_hits.sum() > catalog_hits.sum())
+    gains = (label_hits.astype(np.int64) - catalog_hits) * (-1 if default else 1)
+    if gains.sum() < 0:
+        return default
+    if _is_sufficient_gain(labels, gains, int(is_moved.sum())):
+        return not default
     logger.warning(
         "%d labels, such as %r, have another index in the catalog, and the model's predictions for loader "
-        "fit both orders equally, so start_round assumes that the classifier's rows are in %s order.",
+        "do not identify the order, so start_round assumes that the classifier's rows are in %s order.",
         is_moved.sum(),
         mapping.label_names[is_moved.argmax()],
         "label" if default else "catalog",
@@ -72,6 +76,15 @@ def infer_label_order(root: nn.Module, source: DataSource, mapping: ClassMapping
 def _compute_hits(mapping: ClassMapping, labels: Array, predictions: Array) -> tuple[Array, Array]:
     """Return whether each prediction is correct in label order, and in the order of ``mapping``."""
     return labels == predictions, mapping.map_labels(torch.from_numpy(labels)).numpy() == predictions
+
+
+def _is_sufficient_gain(labels: Array, gains: Array, moved_count: int) -> bool:
+    """Whether ``gains``, 1, 0 or -1 per sample, justify a change of ``moved_count`` rows.
+
+    A classifier that confuses two classes with adjacent indices gives one label a gain in the wrong order.
+    """
+    label_margin = np.sign(np.bincount(labels, gains)).sum()
+    return bool(gains.sum() > 0 and label_margin >= min(_MIN_LABEL_MARGIN, moved_count / 2))
 
 
 def _is_trained(labels: Array, hits: Array) -> bool:

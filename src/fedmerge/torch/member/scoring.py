@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from copy import deepcopy
 from dataclasses import dataclass
 from typing import Any
 
@@ -19,6 +20,7 @@ from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.evaluation import PriorFunction, count_correct_samples
 from fedmerge.torch.loss_scores import measure_score
 from fedmerge.torch.member.trainer import RoundTrainer
+from fedmerge.torch.model.adapters import has_merged_adapters, refuse_merged_adapters
 from fedmerge.torch.model.classifier_rows import get_recorded_classes, pad_row_names
 from fedmerge.torch.model.inference import compute_logits
 from fedmerge.torch.model.losses import ScoreFunction
@@ -38,7 +40,11 @@ Baseline = nn.Module | ModelArrays
 def prepare_baseline(baseline_model: nn.Module | ModelSource, model: nn.Module) -> Baseline:
     """Copy the weights of ``model`` if it is its own baseline, because ``start_round`` overwrites them."""
     if baseline_model is model:
-        return copy_model_arrays(model)
+        if not has_merged_adapters(model):
+            return copy_model_arrays(model)
+        with unwrap_model(model) as root:  # Arrays do not record that the adapters are merged.
+            refuse_merged_adapters(root)
+            return deepcopy(root)
     if not isinstance(baseline_model, nn.Module):
         return read_model_source(baseline_model)
     if not {*baseline_model.parameters()}.isdisjoint(model.parameters()):

@@ -190,6 +190,10 @@ class LocalTraining:
         counts = self._data.get_distinct_counts() if self.source.class_counts is None else None
         return self.trainer.compute_log_prior(mapping, row_count, counts)
 
+    def compute_shard_prior(self, mapping: ClassMapping | None, row_count: int) -> Tensor:
+        """Return the log prior of the batches of ``select_shard``."""
+        return self.trainer.compute_log_prior(mapping, row_count, self._data.get_shard_counts())
+
     def _count_labels(self) -> Array:
         return self._data.get_label_counts() if self.source.class_counts is None else self.source.class_counts
 

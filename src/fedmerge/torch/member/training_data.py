@@ -131,6 +131,7 @@ class TrainingData:
         self._monitor: LoopMonitor | None = None
         self._last_labels: tuple[Tensor, Tensor] | None = None
         self._unlabeled_batch_size = 0
+        self._has_replaced_sampler = False
 
     def _find_shard_ranks(self) -> tuple[list[int], int]:
         """Return one rank for each distinct set of samples, and how many ranks train on each sample."""
@@ -369,9 +370,18 @@ class TrainingData:
             with isolate_model(self._model, loader):  # Listing the indices can draw random numbers.
                 if can_rebuild_loader(loader) and (indices := list_sample_indices(loader)):
                     # The sampler may be endless, or omit samples.
+                    self._has_replaced_sampler = True
                     order = np.random.default_rng(0).permutation(len(indices))
                     return rebuild_loader(loader, [indices[position] for position in order])
         return self._limit_epoch()
+
+    def get_shard_counts(self) -> Array:
+        """Return label counts in the proportions of the batches that ``select_shard`` has returned."""
+        if self._has_replaced_sampler:
+            return self.get_distinct_counts()
+        if self._source.class_counts is not None and any(shard.is_oversampled for shard in self._shards):
+            return self._estimated_counts  # class_counts describes the data set, and not the sampler.
+        return self.get_label_counts()
 
     def limit_loader(self, shards: Iterable[Any]) -> Iterable[Any]:
         """Return the data, with an end if it is a stream. ``shards`` interleaves each ``select_shard()``."""

@@ -27,6 +27,10 @@ def _find_merged_layers(model: nn.Module) -> dict[str, Any]:
     }
 
 
+def has_merged_adapters(model: nn.Module) -> bool:
+    return bool(_find_merged_layers(model))
+
+
 def _compute_distance(layer: Any, weight: Tensor) -> float:
     current = layer.get_base_layer().weight.detach()
     return float(torch.dist(current.float(), weight.to(current).float()))

@@ -36,11 +36,21 @@ def _reset_problem_types(root: nn.Module, *_: Any) -> None:
         reset_problem_type(config)
 
 
-def add_problem_type_hooks(root: nn.Module) -> None:
-    """Select the cross-entropy for the duration of each forward pass, if ``root`` has one label."""
-    if _list_one_label_configs(root):
-        root.register_forward_pre_hook(_select_classification)
-        root.register_forward_hook(_reset_problem_types, always_call=True)
+def add_problem_type_hooks(root: nn.Module, weight_name: str) -> None:
+    """Select the cross-entropy for the duration of each forward pass, if ``root`` has one label.
+
+    A script can call any ancestor of the classifier's ``weight_name``, and peft bypasses its base model's
+    hooks. A module inside a transformers model gets none, because it returns before the loss is computed.
+    """
+    parts = weight_name.split(".")
+    for depth in range(len(parts)):
+        module = root.get_submodule(".".join(parts[:depth]))
+        if not _list_one_label_configs(module):
+            return
+        module.register_forward_pre_hook(_select_classification)
+        module.register_forward_hook(_reset_problem_types, always_call=True)
+        if hasattr(type(module), "config_class"):
+            return
 
 
 def remove_problem_type_hooks(module: nn.Module) -> None:
