@@ -13,15 +13,16 @@ a difference also contains the changes to the SDK since then, and the rounding o
 | Task | Seeds | Exchange 1: before, algorithm 5, change | Exchange 4: before, algorithm 5, change | Largest calibration error: before, algorithm 5 |
 | --- | --- | --- | --- | --- |
 | `catalog` | 100 to 102 | 83.3, 83.2, -0.1 | 93.5, 93.5, 0.0 | 0.008, 0.007 |
-| `catalog-60` | 100 | 74.6, 85.7, +11.1 | 94.2, -, - | 0.041, 0.010 |
+| `catalog-60` | 100 | 74.6, 85.7, +11.1 | 94.2, 94.5, +0.3 | 0.041, 0.010 |
 | `catalog-hard` | 100 to 102 | 63.5, 63.5, 0.0 | 77.5, 77.3, -0.2 | 0.047, 0.047 |
 | `product-images` | 100 to 102 | 75.2, 74.4, -0.8 | 88.7, 88.5, -0.2 | 0.016, 0.025 |
 | `small-images-60` | 100 | 55.4, 55.5, +0.1 | 74.1, 74.3, +0.2 | not recorded, 0.039 |
-| `fine-grained-resnet` | 100, 101 | 24.7, 24.6, -0.1 | 84.9, -, - | 0.045, 0.073 |
+| `fine-grained-resnet` | 100, 101 | 24.7, 24.6, -0.1 | 84.9, 84.3, -0.6 | 0.045, 0.073 |
 
 `catalog-60` has no figure of algorithm 4, so its row compares with algorithm 3 of commit 6b7307e. On `catalog`, algorithm 4 had already added 11.7 points to that commit's exchange 1.
 
-**Result.** The target holds on every task that has a figure for exchange 4. A dash was not measured.
+**Result.** The target holds on all six tasks. The largest losses are 0.6 points after exchange 4 and 0.8 after exchange 1. The calibration error of `fine-grained-resnet` rose,
+as it had when the [correction of the predicted features](checked-features.md#results) was added.
 
 | Task | Seed | Algorithm 5, exchanges 1 to 4 |
 | --- | --- | --- |
@@ -34,8 +35,8 @@ a difference also contains the changes to the SDK since then, and the rounding o
 | `product-images` | 100 | 72.3 / 82.4 / 85.0 / 86.7 |
 | `product-images` | 101 | 77.5 / 86.9 / 89.9 / 91.1 |
 | `product-images` | 102 | 73.6 / 83.4 / 86.1 / 87.8 |
-| `fine-grained-resnet` | 100 | 22.6 / 60.1 / 76.0 / - |
-| `fine-grained-resnet` | 101 | 26.7 / 62.5 / 77.7 / - |
+| `fine-grained-resnet` | 100 | 22.6 / 60.1 / 76.0 / 83.0 |
+| `fine-grained-resnet` | 101 | 26.7 / 62.5 / 77.7 / 85.6 |
 
 The smaller benchmarks of [heads and absent classes](../../docs/reference/accuracy.md#heads-and-absent-classes) ran on the same commit. With a linear, cosine or ArcFace head, exchange 4 is within 0.7 of
 [algorithm 4's](#heads-and-absent-classes) on every seed. Three absences from round 2 on cost 5.7 and 10.5 points, against 6.2 and 9.4 with algorithm 4. The 1.8 and 7.0 of
