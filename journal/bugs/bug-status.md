@@ -93,6 +93,7 @@
 | An earlier SDK blinds decayed rows | `tests/known_issues/test_privacy.py::test_decayed_rows_that_an_earlier_sdk_blinded_do_not_reveal_the_only_change` |
 | Blinded repetitions exceed the bound | `tests/known_issues/test_privacy.py::test_merge_of_three_that_is_repeated_with_another_member_stays_within_the_bound` |
 | The noise of rare classes can be averaged away | `tests/known_issues/test_privacy.py::test_noise_of_a_rare_class_repeats_with_a_base_outside_the_state_directory` |
+| [Weight decay in 16 bits counts as a change](16-bit-decay-counts-as-change.md) | `tests/merge/test_decayed_rows.py::test_rows_of_one_member_keep_the_base_under_an_l2_penalty_in_bfloat16`<br>`tests/merge/test_decayed_rows.py::test_16_bit_rows_of_one_member_keep_the_base`<br>`tests/merge/test_decayed_rows.py::test_16_bit_decay_is_detected_in_float32_values_of_a_shortened_step` |
 | [An L2 penalty that overshoots 0 counts as a change](16-bit-decay-counts-as-change.md) | `tests/known_issues/test_privacy.py::test_l2_penalty_that_overshoots_zero_does_not_reveal_the_only_change_of_a_row` |
 | [A repeated merge without a base is not blinded](attempts-at-visible-changes.md) | `tests/known_issues/test_visible_changes.py::test_repeated_first_merge_without_an_initial_model_hides_an_absent_member` |
 | [A repeated block of a matrix is not blinded](attempts-at-visible-changes.md) | `tests/known_issues/test_visible_changes.py::test_repeated_block_of_a_matrix_does_not_reveal_that_of_an_absent_member` |
@@ -264,7 +265,7 @@ Each file names its tests. A case that remains is among the open bugs.
 - [A checkpoint that was loaded before `start_round` was overwritten silently](checkpoint-overwritten-by-start-round.md)
 - [Weight decay counted as a change of a row](weight-decay-counts-as-change.md)
 - [Rounding errors and blinding noise made a decayed row count as changed](decayed-rows-count-as-trained.md)
-- [Weight decay of 16-bit parameters counted as a change](16-bit-decay-counts-as-change.md)
+- [Trained 16-bit rows were withheld](16-bit-trained-rows-withheld.md)
 - [Rounding left a sparse change visible](rounding-keeps-sparse-change.md)
 - [A restart undid `set-zones --clear`](cleared-zones-return.md)
 - [Reading the configuration during a round stopped the next one](configuration-read-during-a-round.md)

@@ -14,8 +14,6 @@ _MIN_MAGNITUDE_COLUMN_COUNT = 12
 """One step of Adam moves all N elements of a row equally far toward 0 with a probability of 2^-N."""
 _MIN_NONLINEAR_COLUMN_COUNT = 24
 """In a shorter row, a trained change can fit the interpolation by chance."""
-_MIN_SHRINKING_COUNT = 4
-"""If training changes N elements of a row, all move toward 0 with a probability of 2^-N."""
 _PREFIX_LENGTH = 32
 _MAX_GROWING_FRACTION = 1 / 8
 _MAX_RESIDUAL_RATIO = 2.0**-5
@@ -44,9 +42,8 @@ def find_decayed_rows(values: Array, base: Array, is_changed: Array, dot_rows: R
     """Return a mask (M,) of the changed rows of ``values`` (M, N) that only decayed from those of ``base``.
 
     Weight decay moves each element toward 0, by an amount that depends only on its magnitude. That function
-    is linear for SGD and AdamW, and piecewise nearly linear for the L2 penalty of Adam. Rounding to 16 bits
-    preserves only the direction. The merge passes a ``dot_rows`` that is reproducible on every CPU; the SDK
-    cannot import that kernel.
+    is linear for SGD and AdamW, and piecewise nearly linear for the L2 penalty of Adam. The merge passes a
+    ``dot_rows`` that is reproducible on every CPU; the SDK cannot import that kernel.
     """
     is_decayed = np.zeros(len(values), bool)
     if values.shape[1] < _MIN_COLUMN_COUNT:
@@ -58,7 +55,6 @@ def find_decayed_rows(values: Array, base: Array, is_changed: Array, dot_rows: R
     if not rows.size:
         return is_decayed
     rounding_error = max(float(np.spacing(np.ones((), base.dtype))) / 2, _MIN_ROUNDING_ERROR)
-    is_16_bit = base.dtype.itemsize == 2  # Rebased or scaled ``values`` are float32 for every base dtype.
     dtype = np.result_type(*(np.promote_types(array.dtype, np.float32) for array in (values, base)))
     base = base[rows].astype(dtype, copy=False)
     changes = values[rows].astype(dtype, copy=False) - base
@@ -75,9 +71,6 @@ def find_decayed_rows(values: Array, base: Array, is_changed: Array, dot_rows: R
         interpolation_errors = _compute_interpolation_errors(magnitudes, decays)
         errors = np.minimum(errors, dot_rows(interpolation_errors, interpolation_errors))
     is_decayed[rows[other]] = (dot_rows(growths, growths) <= max_squares[other]) & (errors <= tolerances)
-    if is_16_bit and base.shape[1] >= _MIN_MAGNITUDE_COLUMN_COUNT:
-        shrinking_counts = np.count_nonzero(decays > 0, axis=1)
-        is_decayed[rows[other]] |= (shrinking_counts >= _MIN_SHRINKING_COUNT) & ~growths.any(axis=1)
     remaining = ~is_decayed[rows[other]]
     is_decayed[rows[other[remaining]]] = _find_monotonic_decays(magnitudes[remaining], decays[remaining])
     return is_decayed
