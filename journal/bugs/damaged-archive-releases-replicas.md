@@ -12,4 +12,4 @@ reads the archived copy of each of its replicas before it deletes that. The rele
 **Cost.** An ordinary offloading reads nothing more. After a restore, a restart, a hold or an outage, each remaining replica costs one read of the archive. A failed read is
 repeated after a delay that doubles up to 10 minutes.
 
-**Tests.** `tests/archive/test_archive_reads.py::test_nodes_keep_the_replicas_of_a_truncated_archive_file` and `test_listing_error_of_one_object_omits_no_other`.
+**Tests.** `tests/archive/test_archive_reads.py::test_nodes_keep_the_replicas_of_a_truncated_archive_file`, `test_nodes_release_the_replicas_after_verify_rewrites_a_truncated_file` and `test_listing_error_of_one_object_omits_no_other`.

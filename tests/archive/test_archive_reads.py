@@ -79,18 +79,31 @@ def test_throttled_read_is_no_damage(start_cluster, tmp_path, monkeypatch):
     check_promise(error.value.code == "archive_unavailable", f"The error is {error.value.code}.")
 
 
-def test_nodes_keep_the_replicas_of_a_truncated_archive_file(start_cluster, tmp_path):
-    federation, _ = publish_two_archived_versions(cluster := start_cluster(node_count=2), tmp_path)
+def truncate_offloaded_files(cluster, directory):
+    """Truncate every archived chunk, and end the hold that keeps the replicas of two offloaded inputs."""
+    federation, _ = publish_two_archived_versions(cluster, directory)
     change_retention(federation, 1, "all")
     wait_until(lambda: run_archive_command(cluster, "status")["offloaded_object_count"] == 2)
     assert len(list_stored_ids(cluster)) == 6
-    for path in (tmp_path / "archive").glob("objects/*/0"):
+    for path in (directory / "archive").glob("objects/*/0"):
         path.write_bytes(b"x")
-    run_cluster_command(cluster, "finish-backup", tmp_path / "backup")
-    with suppress(AssertionError):
-        wait_until(lambda: len(list_stored_ids(cluster)) == 4, timeout_seconds=10)  # Five passes.
+    run_cluster_command(cluster, "finish-backup", directory / "backup")
+
+
+def test_nodes_keep_the_replicas_of_a_truncated_archive_file(start_cluster, tmp_path):
+    truncate_offloaded_files(cluster := start_cluster(node_count=2), tmp_path)
+    with suppress(AssertionError):  # The timeout covers several retries of each failed read.
+        wait_for_object_count(cluster, 4)
     check_promise(len(list_stored_ids(cluster)) == 6, "The nodes deleted the only intact replicas.")
 
+
+def test_nodes_release_the_replicas_after_verify_rewrites_a_truncated_file(start_cluster, tmp_path):
+    truncate_offloaded_files(cluster := start_cluster(node_count=2), tmp_path)
+    wait_until(
+        lambda: all("Keeping the replica" in node.log_path.read_text() for node in cluster.nodes.values()),
+        "a failed read of an archived file on each node",
+    )
+    assert len(list_stored_ids(cluster)) == 6
     assert_command_fails("archive_corrupt", "write again: 0", *create_arguments(cluster, "verify"))
     wait_for_object_count(cluster, 4)
     assert run_archive_command(cluster, "verify")["verified_object_count"] == 6
@@ -118,9 +131,13 @@ class FailingProxyHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
 
+class ProxyServer(ThreadingHTTPServer):
+    request_queue_size = 128  # The default backlog of 5 drops the connections of concurrent transfers.
+
+
 @pytest.fixture
 def s3_proxy(s3_url, s3_server, monkeypatch):
-    with ThreadingHTTPServer(("127.0.0.1", 0), FailingProxyHandler) as server:
+    with ProxyServer(("127.0.0.1", 0), FailingProxyHandler) as server:
         server.s3_address = urlsplit(s3_server.environment["AWS_ENDPOINT_URL_S3"]).netloc
         server.requests, server.find_error_status = [], lambda path: None
         threading.Thread(target=server.serve_forever, daemon=True).start()

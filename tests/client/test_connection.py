@@ -27,6 +27,7 @@ def test_request_that_is_aborted_in_its_handshake_closes_the_connection(tmp_path
             endpoint.open_response("GET", "/", {}, None, DEFAULT_TIMEOUT_SECONDS, abort_request),
         ):
             pass
+        listener.settimeout(DEFAULT_TIMEOUT_SECONDS)
         with listener.accept()[0] as connection:
             connection.settimeout(DEFAULT_TIMEOUT_SECONDS)
             assert connection.recv(1) == b""

@@ -11,6 +11,7 @@ import pytest
 from fedmerge.cluster.etcd import creation
 from fedmerge.cluster.recovery import restore
 from fedmerge.errors import ConflictError
+from fedmerge.membership.records import NODE_PREFIX, NodeRecord
 from fedmerge.metadata.backup_file import decode_backup, encode_backup
 from fedmerge.metadata.store import Put
 from fedmerge.node.commit_log.high_water_mark import read_mark, write_mark
@@ -215,8 +216,15 @@ def test_mark_of_an_unconfirmed_commit_refutes_nothing(start_cluster, tmp_path):
     assert client.get_upload(receipt).state == "accepted"
 
 
+def count_logged_nodes(node):
+    log = read_intact_log(node.config)
+    return len(log.snapshot.list_records(NODE_PREFIX, NodeRecord)) if log else 0
+
+
 def test_mark_is_confirmed_without_a_request_or_a_federation_and_survives_a_restart(start_cluster, tmp_path):
     cluster = start_cluster(metadata="etcd")
+    # A restore reads only the marks of the nodes that a log names, and readiness does not wait for the logs.
+    wait_until(lambda: set(map(count_logged_nodes, cluster.nodes.values())) == {3}, "3 nodes in each log")
     config = cluster.nodes["node-3"].config
     with revert_commit_logs(cluster, tmp_path, includes_marks=True):
         revision = commit_record(config)
