@@ -78,6 +78,7 @@
 | Bug | Test |
 | --- | --- |
 | A withheld layer is below the plain mean | `tests/known_issues/test_small_federations.py::test_version_matches_the_plain_mean_if_two_members_train_a_hidden_layer`<br>`tests/known_issues/test_objective.py::test_row_that_one_member_changed_minimizes_the_objective_of_the_uploaded_inputs` |
+| [A very strong decay hides training](16-bit-decay-counts-as-change.md) | `tests/merge/test_decayed_rows.py::test_rows_that_all_members_trained_with_a_very_strong_l2_penalty_are_published` |
 | Blinding noise costs over 10 points | `tests/known_issues/test_small_federations.py::test_exact_repetitions_after_rollbacks_cost_at_most_ten_points` |
 
 ### Changes that no other input hides

@@ -210,6 +210,18 @@ def test_bfloat16_rows_that_all_members_trained_with_an_l2_penalty_are_published
     assert (published == base[EMBEDDING]).all(axis=1).mean() <= 0.01
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A very strong decay hides the training.")
+def test_rows_that_all_members_trained_with_a_very_strong_l2_penalty_are_published():
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Embedding(200, 24), nn.Linear(24, 4))
+    spec, base = derive_spec(model, torch.arange(2)), copy_model_arrays(model)
+    fisher = {name: np.ones_like(array) for name, array in base.items()}
+    embeddings = [train_sparse_rows(base[EMBEDDING], 0.01, seed) for seed in range(4)]
+    updates = [Update.from_arrays(base | {EMBEDDING: item}, fisher, 100) for item in embeddings]
+    published = merge_updates(spec, updates, base_model=base, thread_count=1).tensors[EMBEDDING]
+    assert (published == base[EMBEDDING]).all(axis=1).mean() <= 0.01
+
+
 @pytest.mark.parametrize("decay_factor", [1.0, 0.999])
 def test_every_input_that_decayed_an_untrained_row_has_a_withheld_change(decay_factor):
     """The version then differs from the mean of the uploads, which the manifest must state."""
