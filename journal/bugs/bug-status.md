@@ -21,6 +21,7 @@
 | Only the archive has an offloaded input's descriptor | `tests/known_issues/test_lost_data.py::test_inputs_that_nodes_have_are_available_after_the_archive_is_abandoned` |
 | Data directories from before an offloading lack the descriptors | `tests/known_issues/test_older_disks.py::test_older_chunks_have_the_inputs_that_were_offloaded_and_recalled` |
 | A drain waits for a chunk that is corrupt on all its holders | `tests/storage/test_repair.py::test_a_drain_completes_although_a_chunk_is_corrupt_on_all_holders` |
+| [A permanent S3 error status of one file stops `verify`](s3-bit-rot-stops-verify.md) | `tests/archive/test_archive_reads.py::test_verification_continues_after_a_file_with_a_permanent_error_status` |
 | An archived segment has one file | `tests/known_issues/test_archived_metadata.py::test_archived_changes_survive_the_damage_of_one_segment_file` |
 
 ### Recovery without proof of the latest state
@@ -211,6 +212,9 @@ Each file names its tests. A case that remains is among the open bugs.
 - [Chunks below an empty mount point counted as archived](unmounted-archive-loses-chunks.md)
 - [A restore from a disabled archive crashed](disabled-archive-is-unrestorable.md)
 - [An archive whose storage was reverted was reported complete](reverted-archive-reported-complete.md)
+- [Bit rot on an S3 server stopped every `verify`](s3-bit-rot-stops-verify.md)
+- [A new coordinator did not notice a reverted archive](revert-during-restart-unnoticed.md)
+- [The audit listing showed an entry that no commit log had](audit-shows-unlogged-entry.md)
 - [An unapproved `configure` stopped the archiving](unapproved-configure-stops-archiving.md)
 - [A lost history page blocked every later prune](lost-page-blocks-prune.md)
 - [Each catalog change in a round added a whole catalog to the merge](catalog-changes-multiply-merge-memory.md)

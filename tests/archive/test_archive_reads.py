@@ -1,6 +1,7 @@
 """Errors and damage of the archive are noticed, and not taken for each other."""
 
 import asyncio
+import itertools
 import threading
 import time
 from contextlib import closing, suppress
@@ -34,7 +35,7 @@ from tests.archive.support import (
 from tests.archive.test_offloading import change_retention, download_digests, wait_for_object_count
 from tests.archive.test_unreadable_archive import inject_read_error
 from tests.end_to_end.test_deletion import list_stored_ids
-from tests.known_issues.support import check_promise
+from tests.known_issues.support import PromiseViolationError, check_promise
 from tests.support.commands import assert_command_fails
 from tests.support.federations import start_federation
 from tests.support.restores import restore_backup, run_cluster_command
@@ -110,7 +111,10 @@ def test_nodes_release_the_replicas_after_verify_rewrites_a_truncated_file(start
 
 
 class FailingProxyHandler(BaseHTTPRequestHandler):
-    """Forwards to ``server.s3_address``, unless ``server.find_error_status(path)`` fails a GET."""
+    """Forwards to ``server.s3_address``, unless ``server.find_error_status(path)`` fails a GET.
+
+    ``server.find_body_limit(path)`` is the offset at which the body of a GET is truncated, or ``None``.
+    """
 
     def forward_request(self):
         body, path = self.rfile.read(int(self.headers.get("Content-Length", 0))), urlsplit(self.path).path
@@ -125,6 +129,8 @@ class FailingProxyHandler(BaseHTTPRequestHandler):
         self.send_response_only(status)
         self.send_header("Content-Length", str(len(content)))
         self.end_headers()
+        if self.command == "GET" and (limit := self.server.find_body_limit(path)) is not None:
+            content, self.close_connection = content[:limit], True
         self.wfile.write(content)
 
     do_GET = do_PUT = do_DELETE = forward_request
@@ -140,6 +146,7 @@ def s3_proxy(s3_url, s3_server, monkeypatch):
     with ProxyServer(("127.0.0.1", 0), FailingProxyHandler) as server:
         server.s3_address = urlsplit(s3_server.environment["AWS_ENDPOINT_URL_S3"]).netloc
         server.requests, server.find_error_status = [], lambda path: None
+        server.find_body_limit = lambda path: None
         threading.Thread(target=server.serve_forever, daemon=True).start()
         monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{server.server_port}")
         yield server
@@ -178,6 +185,48 @@ def test_s3_errors_are_no_damage_and_hide_no_second_copy(s3_proxy, s3_url, start
     wait_until_archived(cluster)
     assert run_archive_command(cluster, "verify")["verified_object_count"] == 18
     assert ("PUT", failing_path) in s3_proxy.requests
+
+
+@pytest.fixture
+def offloaded_input(s3_proxy, s3_url, start_cluster, tmp_path):
+    """Return a cluster with one offloaded input, and the S3 path of that input's only chunk."""
+    cluster = start_cluster(node_count=2)
+    federation = start_federation(cluster, tmp_path, 1)
+    run_archive_command(cluster, "configure", s3_url)
+    federation.run_round()
+    federation.run_round()
+    wait_until_archived(cluster)
+    object_ids = set(list_stored_ids(cluster))
+    change_retention(federation, 1, "all")
+    wait_for_object_count(cluster, len(object_ids) - 1)
+    (object_id,) = object_ids - set(list_stored_ids(cluster))
+    return cluster, next(path for _, path in s3_proxy.requests if path.endswith(f"/{object_id}/0"))
+
+
+def test_s3_body_that_is_truncated_at_a_constant_offset_is_damage(offloaded_input, s3_proxy):
+    cluster, input_path = offloaded_input
+    client = ArchiveClient(OperatorClient(cluster.operator_config_path, retry_timeout_seconds=0))
+    offsets = itertools.cycle(range(1, 20))
+    s3_proxy.find_body_limit = lambda path: next(offsets) if path == input_path else None
+    wait_until(lambda: "IncompleteRead" in get_verification_error(client), "the error of the truncated body")
+    assert run_archive_command(cluster, "status")["offloaded_object_count"] == 1
+
+    s3_proxy.find_body_limit = lambda path: 10 if path == input_path else None
+    assert_command_fails("archive_corrupt", "write again: 1", *create_arguments(cluster, "verify"))
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="One object's error ends the page.")
+def test_verification_continues_after_a_file_with_a_permanent_error_status(offloaded_input, s3_proxy):
+    cluster, input_path = offloaded_input
+    chunk_paths = {path for method, path in s3_proxy.requests if method == "PUT" and "/objects/" in path}
+    s3_proxy.find_error_status = lambda path: path == input_path and 500
+    s3_proxy.find_body_limit = lambda path: 10 if path in chunk_paths - {input_path} else None
+    client = ArchiveClient(OperatorClient(cluster.operator_config_path, retry_timeout_seconds=0))
+    problems = []
+    with suppress(UnavailableError):
+        for page in client.verify_archive():
+            problems.extend(page.problems)
+    check_promise(len(problems) >= len(chunk_paths) - 1, f"The verification reports only {problems}.")
 
 
 @pytest.mark.anyio

@@ -49,6 +49,17 @@ def test_objects_are_copied_again_after_the_storage_is_reverted(outdated_copy, t
     assert losses == {1: [], 2: [], 3: []}
 
 
+def test_chunks_are_copied_again_after_the_storage_is_reverted_during_a_restart(outdated_copy, tmp_path):
+    cluster, _, chunk_name = outdated_copy
+    directory = tmp_path / "archive"
+    cluster.kill(*cluster.nodes)
+    directory.rename(tmp_path / "replaced")
+    (tmp_path / "copy").rename(directory)
+    cluster.restart(*cluster.nodes)
+    wait_until_archived(cluster)
+    assert (directory / chunk_name).exists()
+
+
 def test_move_to_an_outdated_copy_writes_the_missing_chunks_before_the_snapshot(outdated_copy, tmp_path):
     cluster, _, chunk_name = outdated_copy
     directory = tmp_path / "copy"

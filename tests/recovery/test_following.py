@@ -72,6 +72,8 @@ def test_nothing_is_confirmed_or_revealed_while_only_one_log_is_writable(start_c
         assert get_error(federation.send("get_status", node=index)) == (503, "commit_log_unavailable")
     response = federation.send("cancel_round", body={"reason": "third"}, round=2)
     assert get_error(response) == (503, "commit_log_unavailable")  # A refusal would confirm the second.
+    for route_name in ("list_audit_entries", "list_deletions", "list_operators"):
+        assert get_error(federation.send(route_name)) == (503, "commit_log_unavailable")
     wait_until(lambda: list_log_alerts(cluster) == ["node-1", "node-2"], "the alerts")
 
     for directory in directories:

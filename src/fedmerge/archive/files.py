@@ -154,16 +154,19 @@ class Archive:
     async def read_file_or_detect_damage(self, name: str) -> bytes:
         """Like ``read_file``, but raise ``IntegrityError`` for a repeated file error outside an outage.
 
-        A checksumming file system or a bad sector reports damage as an ``OSError``. An S3 error has no
-        ``errno``, and never counts: a server that throttles or fails some requests can have intact files.
+        A checksumming file system or a bad sector reports damage as an ``OSError``. Of the S3 errors, only a
+        truncated body has an ``errno``: a server that throttles or fails some requests can have intact files.
+        The errors must be equal, because an unreliable link truncates each response at another offset.
         """
+        messages: set[str] = set()
         for _ in range(_READ_ATTEMPT_COUNT):
             try:
                 return await self.read_file(name)
             except UnavailableError as error:
                 cause = error.__cause__
                 is_file_error = isinstance(cause, OSError) and cause.errno in _FILE_ERROR_NUMBERS
-                if not is_file_error or not await self._is_identity_readable():
+                messages.add(error.message)
+                if not is_file_error or len(messages) > 1 or not await self._is_identity_readable():
                     raise
         message = f"The file {name} of the archive {self.settings.url} is unreadable: {cause}"
         raise IntegrityError("archive_corrupt", message) from cause

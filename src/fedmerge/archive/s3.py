@@ -1,15 +1,17 @@
 """An archive in an S3 bucket. It uses only the given credentials, and never looks for others."""
 
+import errno
 import os
 import ssl
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from http import HTTPStatus
+from http.client import IncompleteRead
 
 import boto3
 import botocore.session
 from botocore.config import Config
-from botocore.exceptions import BotoCoreError, ClientError
+from botocore.exceptions import BotoCoreError, ClientError, ResponseStreamingError
 from botocore.parsers import ResponseParserError
 from urllib3.exceptions import HTTPError
 
@@ -68,8 +70,15 @@ class S3Backend(Backend):
             self._client.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=content)
 
     def read_file(self, name: str) -> bytes:
+        """Raise ``EIO`` for a truncated body: a server whose checksum fails has already sent status 200."""
         with _convert_errors():
-            return bytes(self._client.get_object(Bucket=self._bucket, Key=self._prefix + name)["Body"].read())
+            body = self._client.get_object(Bucket=self._bucket, Key=self._prefix + name)["Body"]
+            try:
+                return bytes(body.read())
+            except ResponseStreamingError as error:
+                if any(isinstance(cause, IncompleteRead) for cause in error.kwargs["error"].args):
+                    raise OSError(errno.EIO, str(error)) from error
+                raise
 
     def list_directory(self, name: str) -> list[str]:
         return [key for page in self._list_keys(name, Delimiter="/") for key in page]

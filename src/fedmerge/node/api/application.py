@@ -169,7 +169,8 @@ class Api:
 
 def _reveals_state(route: Route) -> bool:
     """Whether a caller can rely on a refusal. Monitoring must also work while commit logs fail."""
-    return route.method != "GET" or "{federation}" in route.path
+    is_command_record = route.name in ("list_audit_entries", "list_deletions", "list_operators")
+    return route.method != "GET" or "{federation}" in route.path or is_command_record
 
 
 def _confirms_state(route: Route) -> bool:

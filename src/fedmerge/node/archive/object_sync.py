@@ -4,6 +4,7 @@ An object without a record stays, because a restore can have lost that record. O
 may be a copy of the erased data.
 """
 
+import logging
 import math
 import time
 from contextlib import suppress
@@ -23,6 +24,8 @@ from fedmerge.rounds.records import Deletion
 from fedmerge.storage.health import list_indices_without_holder
 from fedmerge.storage.object_index import ObjectIndex, change_object, read_entry, recall_object
 from fedmerge.storage.records import StoredObject
+
+logger = logging.getLogger(__name__)
 
 _LISTING_INTERVAL_SECONDS = 600.0
 _DELETION_RETRY_SECONDS = 5.0
@@ -213,16 +216,23 @@ class ObjectSynchronizer:
     async def _list_present_objects(self) -> bool:
         """Find what a paused node wrote after a deletion, and which archived objects are absent.
 
-        The first listing after a move or a restore checks each chunk, and later ones only each directory.
-        Return whether a chunk is absent.
+        The first listing checks each chunk, because the storage can have been reverted since the previous
+        archiver's last check. Later ones check only each directory. Return whether a chunk is absent.
         """
         await self.object_index.refresh()
         chunk_counts = self.object_index.count_archived_chunks(self._archive_id)
         listed_ids = await self._archive.list_object_ids()
         absent = {key: tuple(range(chunk_counts[key])) for key in chunk_counts.keys() - listed_ids}
-        if not self._refresh_time:
-            listing = await self._archive.list_chunks()
-            absent = {key: listing.list_absent_indices(key, count) for key, count in chunk_counts.items()}
+        if not self._refresh_time or self._listing_time == -math.inf:
+            try:
+                listing = await self._archive.list_chunks()
+            except UnavailableError as error:
+                if not self._refresh_time:
+                    raise
+                # One unreadable directory must not stop the erasures after each failover.
+                logger.warning("Listing the archived chunks failed. Run `cluster archive verify`: %s", error)
+            else:
+                absent = {key: listing.list_absent_indices(key, count) for key, count in chunk_counts.items()}
         await self._archive.check_identity(self._identity)
         self._present_ids |= listed_ids
         for object_id in filter(absent.get, absent):
