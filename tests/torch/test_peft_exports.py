@@ -167,3 +167,18 @@ def test_merged_baseline_keeps_its_score_after_load_version(create_federation, t
     member.load_version(0)
     assert not model.hidden.merged
     assert member.compare_versions([0]).baseline.score == 1
+
+
+def test_merged_baseline_needs_no_deep_copy_of_the_model(create_federation, tmp_path):
+    torch.manual_seed(0)
+    model = create_lora_model()
+    path = CatalogFederation(create_federation, tmp_path, model).paths[0]
+    model.requires_grad_(False).merge_adapter()
+    model.head.requires_grad_()
+    inputs = 3 * torch.randn(500, CENTERS.shape[1])
+    model.last_logits = model(inputs)  # deepcopy refuses a tensor that is no leaf.
+    batches = [(inputs, model.last_logits.argmax(dim=1))]
+    member = fedmerge.torch.Member(
+        path, model, batches, class_names=CLASS_NAMES, validation_loader=batches, baseline_model=model
+    )
+    assert member.compare_versions([0]).baseline.score == 1

@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Iterable
-from copy import deepcopy
 from dataclasses import dataclass
 from typing import Any
 
@@ -20,7 +19,7 @@ from fedmerge.torch.data.class_mapping import ClassMapping
 from fedmerge.torch.evaluation import PriorFunction, count_correct_samples
 from fedmerge.torch.loss_scores import measure_score
 from fedmerge.torch.member.trainer import RoundTrainer
-from fedmerge.torch.model.adapters import has_merged_adapters, refuse_merged_adapters
+from fedmerge.torch.model.adapters import list_merged_adapters
 from fedmerge.torch.model.classifier_rows import get_recorded_classes, pad_row_names
 from fedmerge.torch.model.inference import compute_logits
 from fedmerge.torch.model.losses import ScoreFunction
@@ -37,14 +36,20 @@ from fedmerge.torch.model.state import (
 Baseline = nn.Module | ModelArrays
 
 
+class _OwnArrays(ModelArrays):
+    merged_adapters: dict[str, list[str]]
+    """By layer name, the adapters that the base weights contain."""
+
+
 def prepare_baseline(baseline_model: nn.Module | ModelSource, model: nn.Module) -> Baseline:
     """Copy the weights of ``model`` if it is its own baseline, because ``start_round`` overwrites them."""
     if baseline_model is model:
-        if not has_merged_adapters(model):
-            return copy_model_arrays(model)
-        with unwrap_model(model) as root:  # Arrays do not record that the adapters are merged.
-            refuse_merged_adapters(root)
-            return deepcopy(root)
+        with unwrap_model(model) as root:
+            merged_adapters = list_merged_adapters(root)
+        arrays = copy_model_arrays(model)
+        baseline = _OwnArrays(arrays, arrays.class_names, arrays.class_tensor_names)
+        baseline.merged_adapters = merged_adapters
+        return baseline
     if not isinstance(baseline_model, nn.Module):
         return read_model_source(baseline_model)
     if not {*baseline_model.parameters()}.isdisjoint(model.parameters()):
@@ -76,9 +81,12 @@ class HeldOutScorer:
         if isinstance(baseline, nn.Module):
             with unwrap_model(baseline) as root:
                 return self._score_baseline_module(root)
+        merged_adapters = baseline.merged_adapters if isinstance(baseline, _OwnArrays) else {}
         baseline = self._name_rows(baseline)
         with isolate_parameters(self.trainer.model) as root:
             load_model(root, baseline, class_names=[*filter(None, baseline.class_names or ())] or None)
+            for name, adapter_names in merged_adapters.items():
+                vars(root.get_submodule(name))["merged_adapters"] = list(adapter_names)
             return self._score_baseline_module(root)
 
     def _name_rows(self, baseline: ModelArrays) -> ModelArrays:

@@ -27,8 +27,8 @@ def _find_merged_layers(model: nn.Module) -> dict[str, Any]:
     }
 
 
-def has_merged_adapters(model: nn.Module) -> bool:
-    return bool(_find_merged_layers(model))
+def list_merged_adapters(model: nn.Module) -> dict[str, list[str]]:
+    return {name: list(layer.merged_adapters) for name, layer in _find_merged_layers(model).items()}
 
 
 def _compute_distance(layer: Any, weight: Tensor) -> float:
