@@ -209,6 +209,7 @@ def test_s3_body_that_is_truncated_at_a_constant_offset_is_damage(offloaded_inpu
     offsets = itertools.cycle(range(1, 20))
     s3_proxy.find_body_limit = lambda path: next(offsets) if path == input_path else None
     wait_until(lambda: "IncompleteRead" in get_verification_error(client), "the error of the truncated body")
+    wait_until_archived(cluster)  # The status lags behind the offloading, and behind a recall.
     assert run_archive_command(cluster, "status")["offloaded_object_count"] == 1
 
     s3_proxy.find_body_limit = lambda path: 10 if path == input_path else None
