@@ -1,13 +1,13 @@
 # The state of every bug since e9feae8
 
 [docs/known-issues.md](../../docs/known-issues.md) gives the trigger and the effect of each open bug and limit.
-`tests/known_issues/test_lists.py` checks that every test on this page exists. [recorded-bugs-of-0-4-0.md](recorded-bugs-of-0-4-0.md) decides each bug that 0.4.0 had recorded.
+`tests/known_issues/test_lists.py` checks that every test on this page exists. [recorded-bugs-of-0-4-0.md](recorded-bugs-of-0-4-0.md) decides each bug that 0.4.0 had recorded. [promise-check-of-0-5-0.md](promise-check-of-0-5-0.md) has the last checks and their leads.
 
 | State | Count |
 | --- | --- |
-| Open, with a strict `xfail` test | 66 |
-| Open, without a test | 11 |
-| Limits | 33 |
+| Open, with a strict `xfail` test | 85 |
+| Open, without a test | 5 |
+| Limits | 31 |
 
 ## Open bugs
 
@@ -23,6 +23,7 @@
 | A drain waits for a chunk that is corrupt on all its holders | `tests/storage/test_repair.py::test_a_drain_completes_although_a_chunk_is_corrupt_on_all_holders` |
 | [A permanent S3 error status of one file stops `verify`](s3-bit-rot-stops-verify.md) | `tests/archive/test_archive_reads.py::test_verification_continues_after_a_file_with_a_permanent_error_status` |
 | An archived segment has one file | `tests/known_issues/test_archived_metadata.py::test_archived_changes_survive_the_damage_of_one_segment_file` |
+| [A partial S3 outage is reported as damage of chunks](s3-partial-outage.md) | `tests/archive/test_archive_reads.py::test_partial_outage_of_an_s3_server_is_no_damage` |
 
 ### Recovery without proof of the latest state
 
@@ -141,6 +142,12 @@
 | --- | --- |
 | A backup holds the archive's key | `tests/known_issues/test_archived_metadata.py::test_backup_of_the_metadata_does_not_hold_the_key_of_the_archive` |
 
+### Operators that depend on the device
+
+| Bug | Test |
+| --- | --- |
+| [The backbone of an attention model depends on the device](backbone-depends-on-device.md) | `tests/torch/test_gpu.py::test_model_on_a_gpu_gives_the_results_of_the_cpu`, which runs only with a GPU |
+
 ### Resources that no limit counts
 
 | Bug | Test |
@@ -203,6 +210,15 @@ Missed targets and untested cases are no limits. [docs/known-issues.md](../../do
 
 Each file names its tests. A case that remains is among the open bugs.
 
+- [A cancelled transfer left a connection open](cancelled-handshake-leaks-connection.md)
+- [Exports into a copy of a killed export failed](export-into-copy-of-killed-export.md)
+- [`start_round` permuted the rows of a few reordered labels](few-reordered-labels.md)
+- [`save_model` wrote a merged adapter that members would apply twice](frozen-merged-adapter-is-saved.md)
+- [HAProxy disabled all nodes for good if DNS failed at its start](haproxy-starts-without-dns.md)
+- [Hosts with IPv6 addresses blocked `cluster nodes --wait` and HAProxy](ipv6-hosts.md)
+- [Behind nginx, a slow member never received `round_closed`](nginx-hides-early-refusal.md)
+- [A personalised model had the class prior of a balanced sampler](personalization-uses-sampler-prior.md)
+- [`score_models` skipped the published adapters of a merged `peft` model](scores-omit-merged-adapters.md)
 - [Abandoning the archive deleted the last replicas](abandoned-archive-deletes-replicas.md)
 - [An unreadable segment hid a later archive](unreadable-segment-hides-later-archive.md)
 - [The mark of an unconfirmed commit refuted complete logs](unconfirmed-commit-refutes-complete-logs.md)

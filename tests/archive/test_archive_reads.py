@@ -17,9 +17,9 @@ from fedmerge.archive.backend import DirectoryBackend
 from fedmerge.archive.files import Archive, Identity
 from fedmerge.archive.records import ARCHIVE_KEY
 from fedmerge.client import OperatorClient
-from fedmerge.client.archive import ArchiveClient
+from fedmerge.client.archive import ArchiveClient, load_settings
 from fedmerge.cluster.recovery.later_archive import has_later_archive
-from fedmerge.errors import FedmergeError, UnavailableError
+from fedmerge.errors import FedmergeError, IntegrityError, UnavailableError
 from fedmerge.metadata.backup_file import decode_backup
 from fedmerge.metadata.snapshots import Epoch
 from fedmerge.metadata.store import Changes, Entry
@@ -228,6 +228,29 @@ def test_verification_continues_after_a_file_with_a_permanent_error_status(offlo
         for page in client.verify_archive():
             problems.extend(page.problems)
     check_promise(len(problems) >= len(chunk_paths) - 1, f"The verification reports only {problems}.")
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize(
+    "name",
+    [
+        "log/0-1-2",
+        pytest.param(
+            f"objects/{'0' * 32}/0",
+            marks=pytest.mark.xfail(strict=True, raises=IntegrityError, reason="It looks like bit rot."),
+        ),
+    ],
+    ids=["segment", "chunk"],
+)
+async def test_partial_outage_of_an_s3_server_is_no_damage(s3_proxy, s3_url, tmp_path, name):
+    """A gateway that cannot reach the file's storage node sends status 200 and an empty body."""
+    with closing(Archive(load_settings(s3_url, tmp_path / "key", creates_key=True))) as archive:
+        await archive.prepare_location()
+        await archive.write_identity(Identity(archive_id="archive", epoch=Epoch()))
+        await archive.write_file(name, b"content")
+        s3_proxy.find_body_limit = lambda path: 0 if path.endswith(name) else None
+        with pytest.raises(UnavailableError, match="IncompleteRead"):
+            await archive.read_file_or_detect_damage(name)
 
 
 @pytest.mark.anyio

@@ -8,9 +8,18 @@ from tests.torch.models import create_loader, create_model, create_samples
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a CUDA device")
 
 LOADER = create_loader(65)
+ATTENTION_MODELS = [
+    pytest.param(
+        name,
+        marks=pytest.mark.xfail(
+            strict=True, raises=AssertionError, reason="The backbone depends on the device."
+        ),
+    )
+    for name in ("sequence_first", "transformers_vit")
+]
 
 
-@pytest.mark.parametrize("name", ["resnet", "mobile", "sequence_first", "recurrent", "transformers_vit"])
+@pytest.mark.parametrize("name", ["resnet", "mobile", "recurrent", *ATTENTION_MODELS])
 def test_model_on_a_gpu_gives_the_results_of_the_cpu(name):
     model, gpu_model = create_model(name), create_model(name, seed=1).cuda()
     arrays = {key: tensor.numpy() for key, tensor in model.state_dict().items()}

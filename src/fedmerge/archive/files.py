@@ -157,7 +157,11 @@ class Archive:
         A checksumming file system or a bad sector reports damage as an ``OSError``. Of the S3 errors, only a
         truncated body has an ``errno``: a server that throttles or fails some requests can have intact files.
         The errors must be equal, because an unreliable link truncates each response at another offset.
+        An unreachable storage node of the server also truncates at a constant offset, so no S3 error counts
+        for a metadata file: a restore would omit all later changes.
         """
+        if self.settings.s3 and not name.startswith(f"{OBJECT_DIRECTORY}/"):
+            return await self.read_file(name)
         messages: set[str] = set()
         for _ in range(_READ_ATTEMPT_COUNT):
             try:
