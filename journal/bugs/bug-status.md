@@ -5,7 +5,7 @@
 
 | State | Count |
 | --- | --- |
-| Open, with a strict `xfail` test | 85 |
+| Open, with a strict `xfail` test | 86 |
 | Open, without a test | 5 |
 | Limits | 31 |
 
@@ -24,6 +24,7 @@
 | [A permanent S3 error status of one file stops `verify`](s3-bit-rot-stops-verify.md) | `tests/archive/test_archive_reads.py::test_verification_continues_after_a_file_with_a_permanent_error_status` |
 | An archived segment has one file | `tests/known_issues/test_archived_metadata.py::test_archived_changes_survive_the_damage_of_one_segment_file` |
 | [A partial S3 outage is reported as damage of chunks](s3-partial-outage.md) | `tests/archive/test_archive_reads.py::test_partial_outage_of_an_s3_server_is_no_damage` |
+| [Bit rot of the metadata on S3 is repaired but not reported](s3-partial-outage.md) | `tests/archive/test_archive_reads.py::test_verification_reports_bit_rot_of_the_metadata_on_s3` |
 
 ### Recovery without proof of the latest state
 

@@ -19,13 +19,16 @@ An independent test recorded clients' requests while nodes and zones were killed
 No confirmed data was lost, no answer was wrong, and all 279 replays matched. With overlapping faults, one backup got `metadata_unavailable`: two of three voters were in the zone that was
 then killed, which exceeds the promised single failure. The record covers neither restores, the archive, clock skew, lost unsynced writes, privacy nor merge quality.
 
+After the last fix, another independent test repeated the first scenario on 0152ce4b: 13,707 records, 161 receipts and 19 faults, without a loss or a wrong answer.
+Its checker flagged one `metadata_unavailable` six seconds after all nodes were killed, which is the correct answer.
+
 `python -m tests.scenario --first-seed 9100 --seeds 3` found no violation in 48 merges with 60 crashes of members and three restores.
 
 ## Reproduction scripts of earlier bugs
 
 | Scripts | Commit | Passed | The others |
 | --- | --- | --- | --- |
-| Bugs of 0.4.0 | 3da06778 | 91 of 93 | One calls a removed internal method. One no longer reaches its trigger, a pass over the validation set after the member's report. |
+| Bugs of 0.4.0 | 3da06778 | 91 of 93 | One calls a removed internal method, and passes with its successor. One no longer reaches its trigger, a pass over the validation set after the member's report. |
 | Bugs of earlier releases | 9414b5e2 | 195 of 201 | Two concern the objective, and three assume a restore without commit logs; those five also fail on 0.4.0. One waits for nodes whose data directories were put back, and which now demand a restore. With the commit logs put back too, it passes. |
 
 ## Leads, not reproduced

@@ -8,7 +8,8 @@
 
 **Fix.** No S3 error of a metadata file counts as damage, so the restore fails with `archive_unavailable` and can be repeated.
 
-**Cost.** A segment with real bit rot on S3 stops a restore until the operator deletes it.
+**Cost.** A segment with real bit rot on S3 stops a restore until the operator deletes it. Another independent test showed that `verify` now replaces such a file without
+reporting it (`test_verification_reports_bit_rot_of_the_metadata_on_s3`, expected to fail). The fix stays, because the old bug lost versions.
 
 **Open.** `verify` still reports such chunks as damaged until the outage ends. Ignoring the truncation would let one rotten file stop every verification.
 

@@ -230,6 +230,22 @@ def test_verification_continues_after_a_file_with_a_permanent_error_status(offlo
     check_promise(len(problems) >= len(chunk_paths) - 1, f"The verification reports only {problems}.")
 
 
+@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="It looks like a partial outage.")
+def test_verification_reports_bit_rot_of_the_metadata_on_s3(s3_proxy, s3_url, start_cluster):
+    cluster = start_cluster(node_count=2)
+    run_archive_command(cluster, "configure", s3_url)
+    wait_until_archived(cluster)
+    paths = {path for method, path in s3_proxy.requests if method == "PUT" and "/log/" in path}
+    assert paths
+    s3_proxy.find_body_limit = lambda path: 10 if path in paths else None
+    client = ArchiveClient(OperatorClient(cluster.operator_config_path, retry_timeout_seconds=0))
+    problems = []
+    with suppress(UnavailableError):  # The client's retry would find the new snapshot, and no problem.
+        for page in client.verify_archive():
+            problems.extend(page.problems)
+    check_promise(any("is unreadable" in problem for problem in problems), f"It reports only {problems}.")
+
+
 @pytest.mark.anyio
 @pytest.mark.parametrize(
     "name",
